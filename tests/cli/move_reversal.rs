@@ -12,6 +12,7 @@ use slotsim_types::{Event, ProtocolTime, SECOND, Slot};
 use crate::cluster::{Process, Workspace, assert_output, get_text, wait_until};
 use crate::host_membership::{SLOT_COUNT, create_options, spawn_joining_host, wait_for_hosts};
 use crate::hosts::{kill_process, spawn_host};
+use crate::resume::read_json;
 use crate::store_damage::read_disk_loss_counts;
 
 #[derive(PartialEq)]
@@ -49,7 +50,7 @@ fn nodes_return_although_every_host_has_restarted_since_their_move() {
 #[test]
 #[ignore = "needs many processes"]
 fn moved_stores_are_rebuilt_for_the_restart_if_a_later_replay_differs() {
-    let (workspace, _ports, run, [_first_host, second_host]) = start_run();
+    let (workspace, _ports, run, [_first_host, second_host]) = start_run("");
     let stores = Vec::from_iter(workspace.read_endpoints().into_iter().map(|it| it.data_directory));
     second_host.send_signal(Signal::SIGTERM);
     assert_output(&second_host.wait_for_output(), 0, "its nodes have moved");
@@ -78,7 +79,7 @@ fn moved_stores_are_rebuilt_for_the_restart_if_a_later_replay_differs() {
 #[test]
 #[ignore = "needs many processes"]
 fn moved_stores_are_rebuilt_although_their_host_restarts_after_the_difference() {
-    let (workspace, _ports, run, _hosts) = start_run();
+    let (workspace, _ports, run, _hosts) = start_run("");
     let joined_host = spawn_joining_host(&workspace, "out/bundle.json", 4);
     wait_for_hosts(&workspace, &[0, 1, 2]);
     let (endpoints, generation) = (workspace.read_endpoints(), workspace.read_generation());
@@ -107,13 +108,33 @@ fn moved_stores_are_rebuilt_although_their_host_restarts_after_the_difference() 
     assert_no_store_is_lost(&workspace, run);
 }
 
+/// A FIFO holds host 1 before its nodes write the first replay, and the second one differs.
+#[test]
+#[ignore = "needs many processes"]
+fn run_stops_if_half_of_the_stores_lack_a_replay_that_the_others_have() {
+    let (workspace, _ports, run, [_first_host, second_host]) = start_run("--host-timeout 15s");
+    let fifo_path = workspace.get_path("disks/host-1/hosts/1/replay.json.tmp");
+    mkfifo(&fifo_path, Mode::S_IRWXU).unwrap();
+    kill(Pid::from_raw(workspace.read_pid(8).unwrap()), Signal::SIGKILL).unwrap();
+    wait_until("the nodes of host 0 have written the replay", || {
+        read_json(&workspace, "disks/host-0/hosts/0/replay.json")["nodes"][0].is_number()
+    });
+
+    hold_replay(&workspace);
+    let _fifo = make_replay_differ(&workspace);
+    kill_process(second_host);
+    fs::remove_file(fifo_path).unwrap();
+    let _second_host = spawn_host(&workspace, 1);
+    assert_output(&run.wait_for_output(), 3, "without the end of a replay that other stores have");
+}
+
 const CRASHED_NODE_DIRECTORY: &str = "disks/host-0/nodes/validator-0";
 
 /// Starts two hosts, with validator 0 down.
-fn start_run() -> (Workspace, PortReservation, Process, [Process; 2]) {
+fn start_run(run_options: &str) -> (Workspace, PortReservation, Process, [Process; 2]) {
     let faults = format!(r#"faults = [{{ kind = "crash", validators = "0", slots = "2-{SLOT_COUNT}" }}]"#);
     let (workspace, (options, ports)) = (Workspace::new(SLOT_COUNT, &faults), create_options(2));
-    let run = workspace.spawn(&format!("run small.toml --output out {options} --failover-timeout 60s"));
+    let run = workspace.spawn(&format!("run small.toml --output out {options} --failover-timeout 60s {run_options}"));
     wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
     let hosts = [0, 1].map(|index| spawn_host(&workspace, index));
     wait_for_hosts(&workspace, &[0, 1]);
@@ -153,7 +174,7 @@ fn assert_no_store_is_lost(workspace: &Workspace, run: Process) -> Output {
 }
 
 fn check_reversal(change: Change, expected_hosts: &[usize]) {
-    let (workspace, _ports, run, [mut _first_host, mut second_host]) = start_run();
+    let (workspace, _ports, run, [mut _first_host, mut second_host]) = start_run("");
     hold_replay(&workspace);
     let joined_host = (change == Change::Join).then(|| spawn_joining_host(&workspace, "out/bundle.json", 4));
     if joined_host.is_none() {

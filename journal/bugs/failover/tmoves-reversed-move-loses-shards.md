@@ -25,7 +25,7 @@ the run. The count is an upper bound if a host ended between its two records. A 
 
 **Tests.** `node_reports_the_end_of_a_replay_only_after_it_has_repeated_every_event` was seen to fail without the first part.
 `stores_without_the_replay_that_others_have_count_as_lost_in_a_restart`, `moved_node_does_not_return_if_another_store_has_the_replay_of_its_move` and both
-sets of random histories were seen to fail without the second.
+sets of random histories were seen to fail without the second. `run_stops_if_half_of_the_stores_lack_a_replay_that_the_others_have` runs real hosts.
 
 In the simulation, a host now writes a replay only after every host with nodes has verified it. Each store knows its last replay, and no node may restart from one
 that lacks a replay which another host has written. The loss of such a store is accepted, and so is a refusal that names only such stores. Seed 1087 of the elastic
