@@ -185,12 +185,16 @@ impl Evaluator for EngineEvaluator<'_> {
         }
         // An unsaved slot does not count as a no-op, so a run that saves nothing would satisfy most constraints.
         for (point, samples) in points.iter().zip(&mut samples) {
-            if matches!(self.goal, Goal::Limit(_)) && self.incomplete_points.contains(point) {
+            if matches!(self.goal, Goal::Limit(_)) && self.has_incomplete_run(point) {
                 samples.clear();
             }
         }
         self.table.flush().context(TRIALS_FILE)?;
         self.check_interrupt()?;
         first_error.map_or(Ok(samples), Err)
+    }
+
+    fn has_incomplete_run(&self, point: &[usize]) -> bool {
+        self.incomplete_points.iter().any(|incomplete_point| incomplete_point == point)
     }
 }

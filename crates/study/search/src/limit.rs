@@ -175,6 +175,9 @@ fn confirm_values(
         let results = evaluator.run_trials(Trials { phase: Phase::Confirmation, points, slot_count, seed_offsets })?;
         pending.values_mut().zip(results).for_each(|(samples, new_samples)| samples.extend(new_samples));
         pending.retain(|&index, samples| {
+            if evaluator.has_incomplete_run(&[index]) {
+                samples.clear();
+            }
             let estimate = constraint.estimate_mean(samples, quantile);
             let verdict =
                 constraint.judge_unknown_samples(samples, quantile).unwrap_or(constraint.judge_estimate(estimate));

@@ -44,4 +44,9 @@ pub struct Trials {
 pub trait Evaluator {
     /// Returns the samples of each point. A run in which the metric has no value gives no sample.
     fn run_trials(&mut self, trials: Trials) -> Result<Vec<Vec<Sample>>>;
+
+    /// Returns whether a full run of `point` has been incomplete. The samples of its earlier runs then do not count.
+    fn has_incomplete_run(&self, _point: &[usize]) -> bool {
+        false
+    }
 }

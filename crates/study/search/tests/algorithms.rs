@@ -244,3 +244,34 @@ fn point_with_an_unknown_percentile_ranks_above_every_known_one() {
         assert_eq!(Vec::from_iter(finalists.into_iter().map(|(_, mean)| mean)), expected_means);
     }
 }
+
+/// One point whose runs alternate between 0 and 2. The run with `incomplete_offset` is incomplete.
+struct IncompleteOnSeed {
+    incomplete_offset: u64,
+    end_offset: u64,
+}
+
+impl Evaluator for IncompleteOnSeed {
+    fn run_trials(&mut self, trials: Trials) -> anyhow::Result<Vec<Vec<Sample>>> {
+        self.end_offset = trials.seed_offsets.end;
+        let offsets = trials.seed_offsets.filter(|_| !self.has_incomplete_run(&[0]));
+        Ok(vec![offsets.map(|offset| Sample::Figure((offset % 2 * 2) as f64)).collect()])
+    }
+
+    fn has_incomplete_run(&self, _point: &[usize]) -> bool {
+        self.incomplete_offset < self.end_offset
+    }
+}
+
+#[test]
+fn incomplete_run_in_a_later_batch_fails_an_undecided_value() {
+    use slotsim_search::Verdict::{Failed, Undecided};
+    let constraint = "proof_p99_ms<1".parse().unwrap();
+    let plan = LimitPlan { constraint, value_count: 1, slot_count: 30, validator_count: 4, max_seed_count: Some(144) };
+    // The batches of the confirmation end at the offsets 192, 224 and 320.
+    for (incomplete_offset, expected) in [(200, (Failed, 224)), (u64::MAX, (Undecided, 320))] {
+        let mut evaluator = IncompleteOnSeed { incomplete_offset, end_offset: 0 };
+        let limit = find_limit(&mut evaluator, plan).unwrap();
+        assert_eq!((limit.confirmations[&0].verdict, evaluator.end_offset), expected);
+    }
+}
