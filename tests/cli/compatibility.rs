@@ -273,3 +273,12 @@ fn scenario_that_a_search_found_still_runs() {
         workspace.assert_promises_hold(&workspace.execute("run search/scenario.toml --engine virtual --output out"));
     }
 }
+
+#[test]
+fn check_keeps_the_exercised_options_of_proofs_without_cost() {
+    let workspace = extract_run("0.6.0", "virtual-zero-cost-proofs");
+    let rows = workspace.open_run().read_rows().unwrap();
+    let exercised_count = rows.iter().filter(|row| row.option_exercised == Some(true)).count();
+    assert!(exercised_count > 0);
+    assert_output(&workspace.execute("check out"), 0, &format!("exercised in {exercised_count} of "));
+}

@@ -130,3 +130,32 @@ fn correction_of_a_slow_clock_hides_no_delay_of_samples() {
     let delay_ms = measure_delay_at_correction("20%", "430%", &delay);
     assert!((600.0..=660.0).contains(&delay_ms), "{delay_ms} ms");
 }
+
+/// Returns the `payload_delay_ms` of each of 14 slots under `sampling` with `faults`.
+fn list_sample_delays(faults: &str) -> Vec<Option<f64>> {
+    let settings = format!("[protocol]\navailability = 'sampling'\nsample_count = 4\n{faults}");
+    let rows = slotsim_virtual::run_in_memory(&create_scenario(1, 14, &settings), Default::default()).unwrap().rows;
+    rows.iter().map(|row| row.payload_delay_ms).collect()
+}
+
+#[test]
+fn later_clock_fault_hides_no_delay_of_samples() {
+    let delay = format_fault("delay", "10", "groups = [{ validators = '0-0' }]\namount = '500ms'");
+    for (slots, keys) in [
+        ("12", "amount = '-10s'"),
+        ("11", "amount = '-200%'"),
+        ("10", "amount = '-100%'\noffset = '80%'\nduration = '10%'"),
+    ] {
+        let offset = format_fault("clock-offset", slots, &format!("validators = '0-0'\n{keys}"));
+        let delay_ms = list_sample_delays(&format!("{delay}{offset}"))[9];
+        assert!(delay_ms > Some(850.0), "{keys}: {delay_ms:?} ms");
+    }
+}
+
+#[test]
+fn clock_over_a_slot_behind_is_no_delay_of_samples() {
+    for (slots, keys) in [("6-8", "amount = '-150%'\nduration = '215%'"), ("5-9", "amount = '-110%'")] {
+        let delays = list_sample_delays(&format_fault("clock-offset", slots, &format!("validators = '1-1'\n{keys}")));
+        assert!(delays[7].is_some() && delays.iter().all(|&delay| delay < Some(300.0)), "{keys}: {delays:?}");
+    }
+}

@@ -91,3 +91,43 @@ fn option_is_exercised_only_on_a_proof_that_was_computed() {
         assert_eq!(row.option_exercised, Some(expected), "{keys}: {row:?}");
     }
 }
+
+/// Returns the rows of 30 slots with rational builders and the further top-level keys in `settings`.
+fn run_rational_builders(settings: &str) -> Vec<SlotRow> {
+    let economics = "economics = { value_volatility = '300%', proving_budget = { mean = '70%', deviation = '1%' } }";
+    let strategies = "builders.strategies = [{ builders = 'all', strategy = 'rational' }]";
+    run_scenario(&format!("slots = 30\n{strategies}\n{economics}\n{settings}")).1
+}
+
+#[test]
+fn slow_clocks_hide_no_exercised_option() {
+    for settings in [
+        // The builder reports an overdue proof at the previous slot's deadline.
+        "prover.cost = '10%'\ntiming.observation_deadline = '95%'
+         faults = [{ kind = 'clock-offset', builders = 'all', amount = '-10%' }]",
+        // The proof is late in true time, and in time on every clock.
+        "prover.cost = '50%'\nfaults = [{ kind = 'clock-offset', validators = 'all', builders = 'all', amount = '-40%' }]",
+    ] {
+        let mut rows = run_rational_builders(settings);
+        rows.retain(|row| row.noop_penalty.is_some() && row.proof_release_ms.is_none());
+        assert!(!rows.is_empty(), "{settings}");
+        for row in rows {
+            let expected = (Some(true), Reason::ProofMissing);
+            assert_eq!((row.option_exercised, row.reason), expected, "{settings}: {row:?}");
+        }
+    }
+}
+
+#[test]
+fn fast_builder_clock_exercises_no_option_without_a_proof() {
+    let run_fault = |fault: &str| {
+        let offset = "{ kind = 'clock-offset', builders = 'all', amount = '1ms' }";
+        run_rational_builders(&format!("prover.cost = '50%'\nfaults = [{offset}, {fault}]"))
+    };
+    let slot = run_fault("").iter().find(|row| row.slot > 3 && row.option_exercised == Some(true)).unwrap().slot;
+    for (factor, expected) in [(1.2, true), (1.8, false), (6.0, false)] {
+        let row =
+            &run_fault(&format!("{{ kind = 'slow-builder', factor = {factor}, slots = '{slot}' }}"))[slot as usize - 1];
+        assert_eq!(row.option_exercised, Some(expected), "factor = {factor}: {row:?}");
+    }
+}

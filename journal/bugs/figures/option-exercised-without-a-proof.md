@@ -8,8 +8,8 @@ That raised `option_exercise_percent`. Without a fault, it also removed `proof-l
 **Cause.** The row combined the builder's decision, which is a function of the seed, with the absence of a published proof.
 
 **Fix.** The row also requires that enough provers finished, and that the builder reported no overdue proof. A stop of a builder now records
-each prover that it kills. The report of a builder whose clock is ahead is ignored, because it precedes the true deadline. Such a builder's
-proof therefore counts if its provers ended at all. Recordings of 0.6.0 count no provers, so they show only an overdue proof and an outage of all systems.
+each prover that it kills. [A later fix](fast-builder-clock-counts-option-without-proof.md) covers builders whose clocks are wrong.
+Recordings of 0.6.0 count no provers, so they show only an overdue proof and an outage of all systems.
 
 **Cost.** One measurement for each killed prover. Outcomes and payments are unchanged.
 

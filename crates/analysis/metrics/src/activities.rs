@@ -4,7 +4,7 @@ use crate::activity::{BlockActivity, SlotActivity};
 use crate::clock_steps::ClockSteps;
 use slotsim_checker::RunHistory;
 use slotsim_recording::{
-    Action, ArrivalKey, Arrivals, Entry, Milestone, MilestoneKind, OffsetArrivals, SlotBatch, TrueTimes,
+    Action, ArrivalKey, Arrivals, CounterKind, Entry, Milestone, MilestoneKind, OffsetArrivals, SlotBatch, TrueTimes,
     flatten_offsets,
 };
 use slotsim_state::Saveable;
@@ -104,6 +104,7 @@ impl Activities {
         for (&(slot, kind), count) in &batch.counters {
             if let Some(activity) = self.get_activity(slot) {
                 activity.counters[kind as usize] += count;
+                activity.has_prover_cpu_time |= kind == CounterKind::ProverCpu;
             }
         }
         for milestone in &batch.milestones {

@@ -56,6 +56,8 @@ pub(crate) struct SlotActivity {
     pub quorum_vote_time: Option<Nanos>,
     pub samples: [Histogram; SampleKind::COUNT],
     pub counters: [u64; CounterKind::COUNT],
+    /// Whether a prover reported its CPU time, which can be 0.
+    pub has_prover_cpu_time: bool,
 }
 
 impl SlotActivity {

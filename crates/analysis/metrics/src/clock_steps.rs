@@ -62,22 +62,44 @@ impl ClockSteps {
         !has_builder || (!config.is_quorum(&synchronized.into_iter().collect()) && !unsynchronized.is_empty())
     }
 
-    /// Returns whether an injected offset had put the clock of `node` ahead at the true time `time`.
-    pub fn is_ahead(&self, node: NodeId, time: ProtocolTime) -> bool {
-        let step = self.steps.get(&node).into_iter().flatten().rfind(|step| step.time <= time);
-        step.is_some_and(|step| step.new_offset > 0)
+    /// Returns the injected offset of the clock of `node` at the true time `time`.
+    pub fn get_offset(&self, node: NodeId, time: ProtocolTime) -> Nanos {
+        self.steps.get(&node).into_iter().flatten().rfind(|step| step.time <= time).map_or(0, |step| step.new_offset)
     }
 
-    /// Yields each validator whose clock was behind and stepped over a part of the time from the start of `slot` to its
-    /// observation deadline, with the length of that part.
-    pub fn iter_skipped_times(&self, config: &Config, slot: Slot) -> impl Iterator<Item = (NodeId, Nanos)> {
-        let slot_start = config.get_slot_start(slot);
-        let get_reading = move |time: ProtocolTime| (time - slot_start).clamp(0, config.timing.observation_deadline);
-        let get_skipped_time = move |step: &ClockStep| {
-            (get_reading(step.time + step.new_offset.min(0)) - get_reading(step.time + step.old_offset)).max(0)
+    /// Yields each validator that a slow clock kept from sampling during a part of the time from the start of `slot` to its
+    /// observation deadline, with the length of that part. `released_at` is when the builder sent the shards.
+    pub fn iter_skipped_times(
+        &self,
+        config: &Config,
+        slot: Slot,
+        released_at: Option<ProtocolTime>,
+    ) -> impl Iterator<Item = (NodeId, Nanos)> {
+        let (slot_start, deadline) = (config.get_slot_start(slot), config.timing.observation_deadline);
+        let get_reading = move |time: ProtocolTime| (time - slot_start).clamp(0, deadline);
+        let get_skipped_time = move |node, steps: &VecDeque<ClockStep>| {
+            // A validator ignores a shard that is more than a slot ahead of its clock, and requests it only at its deadline.
+            let min_reading = released_at.map(|time| self.find_min_reading(node, time, config.get_delay_bound()));
+            if min_reading.is_some_and(|reading| reading < slot_start - config.timing.slot_duration) {
+                return deadline;
+            }
+            // A step skips no reading that the clock showed before it was set back.
+            let skipped_times = steps.iter().scan(0, |max_reading, step| {
+                *max_reading = get_reading(step.time + step.old_offset).max(*max_reading);
+                Some((get_reading(step.time + step.new_offset.min(0)) - *max_reading).max(0))
+            });
+            skipped_times.sum()
         };
-        let times = self.steps.iter().map(move |(&node, steps)| (node, steps.iter().map(get_skipped_time).sum()));
+        let times = self.steps.iter().map(move |(&node, steps)| (node, get_skipped_time(node, steps)));
         times.filter(|&(node, time)| time > 0 && config.is_validator(node))
+    }
+
+    /// Returns the lowest reading of the clock of `node` during the `duration` after the true time `start`.
+    fn find_min_reading(&self, node: NodeId, start: ProtocolTime, duration: Nanos) -> ProtocolTime {
+        let steps = self.steps.get(&node).into_iter().flatten();
+        let readings =
+            steps.filter(|step| (start..start + duration).contains(&step.time)).map(|step| step.time + step.new_offset);
+        readings.fold(start + self.get_offset(node, start), ProtocolTime::min)
     }
 
     /// Returns the offset with which the clock of `node` first showed `slot`. Returns `None` if a step of at least the

@@ -40,7 +40,7 @@ impl<'a> Deliveries<'a> {
         let proof_start =
             if activity.has_fault(&PROOF_FAULTS) { get_ranked_time(data, ProofArrival, 1) } else { proof_release };
         // The next block cancels an overdue proof (A7). That of an uncertified block may wait for a certificate (A8).
-        let is_proof_overdue = block.get_milestone_time(ProofOverdue).is_some() && block.is_certified();
+        let is_proof_overdue = data.is_proof_overdue() && block.is_certified();
         let items = [
             (BlockArrival, block.proposal.is_some(), &[][..]),
             (PayloadArrival, payload_start.or(payload_release).is_some(), &UNSENT_PAYLOAD_FAULTS),
@@ -67,7 +67,8 @@ impl<'a> Deliveries<'a> {
         // The correction of a slow clock shortens that time too.
         let mut early_clocks = activity.fast_clocks.clone();
         let mut lead_times = BTreeMap::from_iter(activity.max_clock_offsets.iter().copied());
-        for (validator, skipped_time) in clock_steps.iter_skipped_times(&run.config, slot) {
+        let released_at = self.data.block.get_milestone_time(MilestoneKind::PayloadPublished);
+        for (validator, skipped_time) in clock_steps.iter_skipped_times(&run.config, slot, released_at) {
             early_clocks.insert(validator);
             *lead_times.entry(validator).or_default() += skipped_time;
         }

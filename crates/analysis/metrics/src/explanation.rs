@@ -94,9 +94,14 @@ fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
 }
 
 /// Names what most of the stake lacked at the deadline. A missing payload outranks a missing proof.
-fn explain_missing_data(config: &Config, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> Reason {
+fn explain_missing_data(
+    config: &Config,
+    slot: Slot,
+    activity: &SlotActivity,
+    block: &BlockActivity,
+    is_proof_overdue: bool,
+) -> Reason {
     let has_arrived = |kind: SampleKind| activity.samples[kind as usize].get_count() > 0;
-    let has_happened = |kind| block.get_milestone_time(kind).is_some();
     let (payload_stake, proof_stake) = block.sum_accepted_stakes();
     if !block.timely.is_empty()
         || are_views_missing(config, block)
@@ -120,7 +125,7 @@ fn explain_missing_data(config: &Config, slot: Slot, activity: &SlotActivity, bl
         Reason::ProofLate
     } else if block.invalid_proof_count > 0 {
         Reason::ProofInvalid
-    } else if has_happened(MilestoneKind::ProofPublished) || has_happened(MilestoneKind::ProofOverdue) {
+    } else if is_proof_overdue || block.get_milestone_time(MilestoneKind::ProofPublished).is_some() {
         // Nodes ignore the proof of a block that they have saved as a no-op.
         Reason::ProofLate
     } else {
@@ -133,7 +138,7 @@ fn explain_noop(data: &SlotData, later_activities: &Activities) -> Reason {
     if activity.has_fault(&["withhold-shards"]) && data.count_false_acceptances().is_some() {
         return Reason::ShardsWithheld;
     }
-    let reason = explain_missing_data(&run.config, slot, activity, block);
+    let reason = explain_missing_data(&run.config, slot, activity, block, data.is_proof_overdue());
     // A payload that too few validators had is the more specific cause.
     let is_open = reason == Reason::SplitView || run.is_quorum(&block.timely);
     if is_open && had_successor_both_kinds_of_evidence(later_activities, slot) { Reason::DataUncertain } else { reason }
@@ -273,7 +278,7 @@ mod tests {
             [block.viewers, block.receivers] = [(); 2].map(|()| config.iter_validators().collect());
             [block.payload_on_time_stake, block.proof_on_time_stake] = [10; 2];
             [block.payload_objection_stake, block.proof_objection_stake, block.other_objection_stake] = counts;
-            assert_eq!(explain_missing_data(&config, Slot(1), &activity, &block), expected, "{counts:?}");
+            assert_eq!(explain_missing_data(&config, Slot(1), &activity, &block, false), expected, "{counts:?}");
         }
     }
 }

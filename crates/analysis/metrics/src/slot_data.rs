@@ -7,7 +7,7 @@ use crate::{
 };
 use slotsim_checker::{BlockTerms, RunHistory};
 use slotsim_recording::{BinScale, CounterKind, MilestoneKind, SampleKind, SlotEconomics};
-use slotsim_types::{Nanos, Outcome, Record, Slot};
+use slotsim_types::{Nanos, Outcome, ProtocolTime, Record, Slot};
 
 #[derive(Clone, Copy)]
 pub(crate) struct SlotData<'a> {
@@ -103,17 +103,52 @@ impl SlotData<'_> {
         Some(self.get_economics()?.is_option_exercised(self.record?.builder?)? && is_withheld)
     }
 
-    /// Returns whether the builder had a complete proof by the observation deadline, which it could release or withhold.
+    /// Returns whether the builder reported that its proof missed the deadline, unless that report was for the previous
+    /// slot's deadline and the provers finished in time.
+    pub fn is_proof_overdue(&self) -> bool {
+        self.block.get_milestone_time(MilestoneKind::ProofOverdue).is_some_and(|time| {
+            !(self.is_before_deadline_timer(time) && self.meets_proof_threshold(self.count_timely_provers()))
+        })
+    }
+
+    /// Returns whether the builder had a complete proof by the observation deadline, in true time or on its own clock.
     fn was_proof_computed(&self) -> bool {
+        let overdue_time = self.block.get_milestone_time(MilestoneKind::ProofOverdue);
+        // A recording of version 0.6.0 or earlier has only the CPU time of the provers, and not when they ended.
+        if self.activity.has_prover_cpu_time && self.get_count(CounterKind::EndedProvers) == 0 {
+            return overdue_time
+                .is_none_or(|time| self.get_builder_offset(time) > 0 || self.is_before_deadline_timer(time));
+        }
         let finished_count =
-            self.get_count(CounterKind::EndedProvers).saturating_sub(self.get_count(CounterKind::KilledProvers));
-        // A node of version 0.6.0 or earlier reported only the CPU time of its provers.
-        let is_uncounted =
-            self.get_count(CounterKind::StartedProvers) == 0 && self.get_count(CounterKind::ProverCpu) > 0;
-        // A builder whose clock is ahead reports an overdue proof before the deadline.
-        let is_overdue = self.block.get_milestone_time(MilestoneKind::ProofOverdue).is_some_and(|time| {
-            !self.block.proposal.is_some_and(|(builder, _)| self.clock_steps.is_ahead(builder, time))
-        });
-        !is_overdue && (is_uncounted || finished_count >= self.run.config.get_proof_threshold() as u64)
+            if overdue_time.is_some() { self.count_timely_provers() } else { self.count_finished_provers() };
+        self.meets_proof_threshold(finished_count)
+    }
+
+    fn meets_proof_threshold(&self, prover_count: u64) -> bool {
+        prover_count >= self.run.config.get_proof_threshold() as u64
+    }
+
+    fn count_finished_provers(&self) -> u64 {
+        self.get_count(CounterKind::EndedProvers).saturating_sub(self.get_count(CounterKind::KilledProvers))
+    }
+
+    /// Counts the provers that finished by the observation deadline in true time.
+    fn count_timely_provers(&self) -> u64 {
+        let late_count = self
+            .get_count(CounterKind::LateEndedProvers)
+            .saturating_sub(self.get_count(CounterKind::LateKilledProvers));
+        self.count_finished_provers().saturating_sub(late_count)
+    }
+
+    /// Returns whether the builder's clock was nearer to an earlier slot's observation deadline at the true time `time`.
+    /// A builder reports every block without a proof at its next deadline timer, which can be that of the previous slot.
+    fn is_before_deadline_timer(&self, time: ProtocolTime) -> bool {
+        let config = &self.run.config;
+        let reading = time + self.get_builder_offset(time) - config.get_slot_start(self.slot);
+        reading < config.timing.observation_deadline - config.timing.slot_duration / 2
+    }
+
+    fn get_builder_offset(&self, time: ProtocolTime) -> Nanos {
+        self.block.proposal.map_or(0, |(builder, _)| self.clock_steps.get_offset(builder, time))
     }
 }

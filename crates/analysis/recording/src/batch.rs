@@ -276,12 +276,15 @@ pub enum CounterKind {
     /// The provers of the slot's blocks that have started, and those that have reported their CPU time.
     StartedProvers,
     EndedProvers,
-    /// Those of the ended provers that a stop of their builder killed.
+    /// Those of the ended provers that a stop of their builder killed, or that its next block cancelled.
     KilledProvers,
+    /// Those of the ended and of the killed provers that ended after the slot's observation deadline in true time.
+    LateEndedProvers,
+    LateKilledProvers,
 }
 
 impl CounterKind {
-    pub const COUNT: usize = 14;
+    pub const COUNT: usize = 16;
 }
 
 /// The delay that the host added during a slot.

@@ -243,8 +243,16 @@ impl EventCollector {
             Measurement::ForcedRelease => batch.add_count(batch.slot, CounterKind::ForcedReleases, 1),
             Measurement::InputAfterDeadline => batch.add_count(batch.slot, CounterKind::InputsAfterDeadline, 1),
             Measurement::ProverStarted { slot } => batch.add_count(slot, CounterKind::StartedProvers, 1),
-            Measurement::ProverKilled { slot } => batch.add_count(slot, CounterKind::KilledProvers, 1),
+            Measurement::ProverKilled { slot } => {
+                if time > self.config.get_observation_deadline(slot) {
+                    batch.add_count(slot, CounterKind::LateKilledProvers, 1);
+                }
+                batch.add_count(slot, CounterKind::KilledProvers, 1)
+            }
             Measurement::ProverCpu { slot, cpu_time } => {
+                if time > self.config.get_observation_deadline(slot) {
+                    batch.add_count(slot, CounterKind::LateEndedProvers, 1);
+                }
                 batch.add_count(slot, CounterKind::EndedProvers, 1);
                 batch.add_count(slot, CounterKind::ProverCpu, cpu_time.max(0) as u64)
             }

@@ -77,7 +77,7 @@ pub enum Measurement {
     WallTimeToSaveAfterRestart { node: NodeId, slot: Slot, duration: Nanos },
     /// The node began or ceased to have seeded retrievals without an answer or a timeout. A stop of the node ends them too.
     PendingRetrievals { node: NodeId, is_pending: bool },
-    /// A stop of its builder ended a prover of the block of `slot`, which reports its `ProverCpu` but gives no proof.
+    /// A stop or the next block of its builder ended a prover of the block of `slot`, which reports its `ProverCpu` but gives no proof.
     ProverKilled { slot: Slot },
 }
 

@@ -147,6 +147,7 @@ impl<E: Engine> Step<'_, E> {
         self.engine.cancel_proofs();
         std::mem::take(&mut self.machine.cold.prover_jobs).into_iter().try_for_each(|job| {
             let cpu_time = (job.cpu_time - (job.finish_time - time).max(0)).max(0);
+            self.engine.record_measurement(time, Measurement::ProverKilled { slot: job.block.slot });
             self.record_prover_job(ProverJob { cpu_time, ..job }, time)
         })
     }

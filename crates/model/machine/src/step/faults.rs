@@ -93,9 +93,6 @@ impl<E: Engine> Step<'_, E> {
         if self.machine.process.take().is_none() {
             return Ok(());
         }
-        for job in &self.machine.cold.prover_jobs {
-            self.engine.record_measurement(time, Measurement::ProverKilled { slot: job.block.slot });
-        }
         self.cancel_proofs(time)?;
         let machine = &mut *self.machine;
         machine.incarnation += 1;
