@@ -46,8 +46,8 @@ A second model, which had written neither the code nor the tests, compared the t
   `limits.rs` now requires the last seven slots to be proven, every validator to vote in the last one, and every node to be ready. All cases pass.
 - Those cases had also lost the fuzzer's checks of the other slots during the faults, of the last retrievals, and of a second run under a weaker rule.
   `cases_pass_every_check_of_the_fuzzer_outside_the_slot_of_their_limit` has restored them.
-- After a later change of the protocol, the seed of `evidence-follows-proposal.toml` loses no slot. Its test still checks the promises and the controls
-  with that seed, and shows the limit with the first of seeds 0 to 99 that loses the slot.
+- The seed of `evidence-follows-proposal.toml` loses slot 16. About one seed in ten does, so a change of the protocol can move the loss to other seeds.
+  Its test therefore tries that seed and then seeds 0 to 99, and shows the limit with the first that loses the slot.
 
 ## Refuted
 
