@@ -12,4 +12,4 @@ The row counted those samples as missing.
 **Cost.** A real delay to such a validator does not show in that slot. The comparison ignores `clock_skew`.
 
 **Test.** `clock_over_a_slot_behind_is_no_delay_of_samples`.
-The test itself was not run without the fix. The program without the fix showed the symptom in the finder's scenario.
+It was seen to fail without the fix.

@@ -12,4 +12,4 @@ On the virtual engine and the `fast` clock, a prover that the next block cancels
 **Cost.** A virtual run of 0.6.0 does not record when a prover ended, so `check` still counts this option there, as 0.6.0 did.
 
 **Test.** `fast_builder_clock_exercises_no_option_without_a_proof`.
-The test itself was not run without the fix. The program without the fix showed the symptom in the finder's scenario.
+It was seen to fail without the fix.

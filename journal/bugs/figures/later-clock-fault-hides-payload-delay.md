@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `later_clock_fault_hides_no_delay_of_samples`.
-The test itself was not run without the fix. The program without the fix showed the symptom in the finder's scenario.
+It was seen to fail without the fix.

@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `incomplete_run_in_a_later_batch_fails_an_undecided_value`.
-The test itself was not run without the fix. The program without the fix showed the symptom in the finder's scenario.
+It was seen to fail without the fix.

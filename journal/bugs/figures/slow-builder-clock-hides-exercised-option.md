@@ -13,4 +13,4 @@ If the report was for the previous slot, the reason is then `proof-missing`. A p
 **Cost.** Two counters, which only slots with a late prover store. Rows of a virtual run of 0.6.0 keep the reason `proof-late`.
 
 **Test.** `slow_clocks_hide_no_exercised_option`.
-The test itself was not run without the fix. The program without the fix showed the symptom in the finder's scenario.
+It was seen to fail without the fix.
