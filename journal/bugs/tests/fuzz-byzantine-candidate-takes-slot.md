@@ -14,3 +14,7 @@ The coalition can hold the certificate until they have. This is part of the infl
 Under `scheduled`, the first candidate is the row's proposer, so nothing changes. The protocol and the rows are unchanged.
 
 **Test.** `takeover_excuses_a_slot_only_if_its_first_candidate_and_the_previous_proposer_are_byzantine` has the case, which failed before. It still fails if either validator counts as honest.
+
+**Second reading.** An independent test, by a model, agreed that the expectation was false, and traced the signers in 1,500 variants. All seven excused slots were takeovers, and so were two with the reason `prevotes-late`,
+which still failed. That reason now counts too, and the candidate must have a Byzantine fault instead of only being excluded. A row does not name the signer of a lost block, so that is still not checked.
+The manual's condition of progress now names the first candidate, which is a weaker promise than before.

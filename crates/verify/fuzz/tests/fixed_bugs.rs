@@ -24,6 +24,8 @@ fn no_node_has_a_lasting_backlog_under_packet_loss() {
 fn takeover_excuses_a_slot_only_if_its_first_candidate_and_the_previous_proposer_are_byzantine() {
     let text = include_str!("byzantine-candidate-takes-slot.toml");
     slotsim_fuzz::check_case(text).unwrap();
+    // The candidate's block gets no certificate with this seed.
+    slotsim_fuzz::check_case(&text.replace("seed = 3004663", "seed = 1489")).unwrap();
     for excluded in ["[0, 1, 2, 4, 5, 6]", "[0, 1, 2, 3, 5, 6]"] {
         let text = text.replace("[0, 1, 2, 3, 4, 5, 6]", excluded).replace("first_slot = 1,", "first_slot = 38,");
         let result = slotsim_fuzz::check_case(&text);
