@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::net::TcpStream;
-use std::process::Output;
+use std::process::{Output, Stdio};
 
 use nix::sys::signal::Signal;
+use slotsim_node::PortReservation;
 
-use crate::cluster::{Workspace, assert_output, wait_until};
-use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
+use crate::cluster::{Workspace, assert_output, get_text, has_threads, wait_until};
+use crate::host_membership::{SLOT_COUNT, create_options, interrupt_run, wait_for_hosts};
+use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 use crate::resume::read_json;
 use crate::store_damage::OPTIONS;
 
@@ -87,4 +89,107 @@ fn directory_whose_creation_from_a_bundle_was_interrupted_is_created_again() {
         fs::remove_file(get_path("notes.txt")).unwrap();
         assert_output(&execute_resume(), 2, "--lost-hosts names host 5");
     }
+}
+
+/// Returns an interrupted run of three hosts, whose launcher is `./launch`.
+fn create_stopped_run() -> (Workspace, PortReservation) {
+    let (workspace, (options, ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(3));
+    write_launcher(&workspace, "[ $i -lt 3 ] || exit");
+    let run =
+        workspace.spawn(&format!("run small.toml --output out {options} --launcher ./launch --host-directory disks"));
+    wait_for_hosts(&workspace, &[0, 1, 2]);
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+    (workspace, ports)
+}
+
+/// Kills a `resume` whose launcher has read its input, and then runs `prelude` for each host.
+fn kill_launching_resume(workspace: &Workspace, options: &str, prelude: &str) {
+    write_launcher(workspace, &format!("touch is-launched; exec >launcher-$i.log 2>&1; {prelude}"));
+    let mut command = workspace.create_command(&format!("resume out {options}"));
+    // The launcher would keep a pipe open.
+    let resume = workspace.spawn_command(command.stdout(Stdio::null()).stderr(Stdio::null()));
+    wait_until("the launcher has its input", || workspace.get_path("is-launched").exists());
+    kill_process(resume);
+    fs::remove_file(workspace.get_path("launch")).unwrap();
+    write_launcher(workspace, "[ $i -lt 3 ] || exit");
+}
+
+fn read_host_addresses(workspace: &Workspace) -> Vec<String> {
+    serde_json::from_value(read_json(workspace, "out/bundle.json")["contents"]["cluster"]["host_addresses"].take())
+        .unwrap()
+}
+
+fn are_hosts_listening(addresses: &[String]) -> bool {
+    addresses.iter().all(|address| TcpStream::connect(address).is_ok())
+}
+
+#[test]
+fn damaged_backup_replaces_no_start_file() {
+    let (workspace, (options, _ports)) = (Workspace::new(3, ""), create_host_options());
+    let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS} {options}"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    kill_process(run);
+    signal_waiting_resume(&workspace, "", Signal::SIGKILL);
+    let [backup_path, bundle_path] = ["out/start-files.json", "out/bundle.json"].map(|name| workspace.get_path(name));
+    let (mut backup, expected) = (fs::read_to_string(&backup_path).unwrap(), fs::read(&bundle_path).unwrap());
+    // The last copy is that of the bundle, and 0x7b is its first byte.
+    let index = backup.rfind(r#""hex_bytes":"7b"#).unwrap() + r#""hex_bytes":"7"#.len();
+    backup.replace_range(index..=index, "c");
+    fs::write(&backup_path, backup).unwrap();
+    let output = workspace.execute("resume out");
+    assert!(fs::read(&bundle_path).unwrap() == expected, "bundle.json has changed");
+    assert_output(&output, 2, "delete start-files.json");
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn hosts_that_the_user_starts_after_a_killed_resume_keep_running() {
+    let (workspace, _ports) = create_stopped_run();
+    kill_launching_resume(&workspace, "", "exit");
+    let (_hosts, addresses) = ([0, 1, 2].map(|index| spawn_host(&workspace, index)), read_host_addresses(&workspace));
+    wait_until("the hosts listen", || are_hosts_listening(&addresses));
+    let (generation, resume) = (workspace.read_generation(), workspace.spawn("resume out --no-launcher"));
+    wait_until("a generation has started", || {
+        assert!(are_hosts_listening(&addresses), "a host has exited");
+        workspace.read_generation() > generation
+    });
+    wait_for_hosts(&workspace, &[0, 1, 2]);
+    interrupt_run(&workspace, resume);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn joining_process_of_a_killed_resume_does_not_join_the_next_one() {
+    let (workspace, _ports) = create_stopped_run();
+    kill_launching_resume(&workspace, "--hosts 127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5", "[ $i = 3 ] || exit");
+    let resume = workspace.spawn("resume out");
+    let read_output = || fs::read_to_string(workspace.get_path("launcher-3.log")).unwrap_or_default();
+    wait_until("the join has ended", || read_output().contains("has joined") || read_output().contains("error"));
+    let output = read_output();
+    wait_for_hosts(&workspace, if output.contains("has joined") { &[0, 1, 2, 3] } else { &[0, 1, 2] });
+    interrupt_run(&workspace, resume);
+    assert!(output.contains("another coordinator has replaced the one that launched"), "{output}");
+}
+
+#[test]
+#[ignore = "needs many processes"]
+#[should_panic(expected = "a late host has a port of a node")]
+fn late_hosts_of_a_killed_resume_do_not_fail_the_next_one() {
+    let (workspace, _ports) = create_stopped_run();
+    kill_launching_resume(&workspace, "--hosts 127.0.0.2", "exit");
+    let addresses = read_host_addresses(&workspace);
+    fs::copy(workspace.get_path("out/bundle.json"), workspace.get_path("late.json")).unwrap();
+    assert_output(&workspace.execute("resume out --lost-hosts 5"), 2, "--lost-hosts names host 5");
+    // It is the process that the killed command starts after a slow login.
+    let _late_host = workspace.spawn("host late.json --index 2 --directory late");
+    wait_until("the late host listens", || are_hosts_listening(&addresses[2..]));
+    let row_count = workspace.open_run().read_rows().unwrap().len();
+    let resume = workspace.spawn("resume out");
+    wait_until("`resume` has ended or checked slots", || {
+        !has_threads(resume.get_pid()) || workspace.open_run().read_rows().is_ok_and(|it| it.len() > row_count + 5)
+    });
+    resume.send_signal(Signal::SIGINT);
+    let text = get_text(&resume.wait_for_output());
+    assert!(!text.contains("Address already in use"), "a late host has a port of a node: {text}");
 }

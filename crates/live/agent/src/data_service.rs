@@ -204,12 +204,16 @@ impl DataService {
         }
     }
 
-    fn answer_join(&self, JoinRequest { build, host }: JoinRequest) -> Result<JoinResponse> {
+    fn answer_join(&self, JoinRequest { build, host, origin }: JoinRequest) -> Result<JoinResponse> {
         if self.is_admitted() {
             if build != slotsim_results::get_build_id()?.to_string() {
                 return Ok(Err(format!("host {} has another build of slotsim; copy its binary", self.host_index)));
             } else if self.plan.lock().is_stop_requested {
                 return Ok(Err("the run is stopping".into()));
+            }
+            let is_new = host.as_ref().is_some_and(|host| self.cluster.find_joined_host(host.id).is_none());
+            if is_new && origin.is_some_and(|origin| origin.is_superseded(&self.plan.lock())) {
+                return Ok(Err("another coordinator has replaced the one that launched this process".into()));
             }
             self.supervisor.get().zip(host).into_iter().for_each(|(it, host)| it.send_input(Input::Join(host)));
         }

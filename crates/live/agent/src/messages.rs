@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_checkpoint::{Hash, PartId};
 use slotsim_control::host_state::HostState;
 use slotsim_control::layout::Layout;
+use slotsim_control::machines::LaunchOrigin;
 use slotsim_control::plan::{EncodedProof, PlanUpdate, PlanVersion};
 use slotsim_control::resources::ResourceSample;
 use slotsim_node::LogEntry;
@@ -93,6 +94,8 @@ pub struct JoinRequest {
     pub build: String,
     /// `None` only asks for the hosts.
     pub host: Option<JoinedHost>,
+    /// `None` if the user has started the process.
+    pub origin: Option<LaunchOrigin>,
 }
 
 /// The hosts that have joined, the indices of those that have left and those of the current members, or why no other can join.

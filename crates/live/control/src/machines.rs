@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
-use slotsim_supervisor::HostIndex;
+use slotsim_supervisor::{HostIndex, ProcessId};
 
 use crate::plan::Plan;
 
@@ -17,7 +17,23 @@ pub enum MachineTask {
         name: String,
         /// As the coordinator resolves `name`. The machine itself may resolve it to a loopback address.
         ip: IpAddr,
+        origin: LaunchOrigin,
     },
+}
+
+/// The coordinator that has launched a joining process, with the number of the last generation that it knew then.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LaunchOrigin {
+    pub coordinator_id: ProcessId,
+    pub generation_number: u64,
+}
+
+impl LaunchOrigin {
+    /// Returns whether the log of `plan` has a later generation of another coordinator, which launches its own processes.
+    pub fn is_superseded(&self, plan: &Plan) -> bool {
+        let latest = plan.log.as_ref().and_then(|log| log.lineage.generations.last());
+        latest.is_some_and(|(it, _)| it.id.number > self.generation_number && it.coordinator != self.coordinator_id)
+    }
 }
 
 /// Returns the hosts that each of `machines` runs. A host stays on a machine with its name, and the others take the unused

@@ -14,12 +14,13 @@ use slotsim_channel::generate_random_bytes;
 use slotsim_clock::{ClockMode, ClockTable};
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::{HostPhase, HostState};
-use slotsim_control::layout::Layout;
+use slotsim_control::layout::{Layout, read_optional_file};
 use slotsim_control::plan::Plan;
 use slotsim_control::process::lower_thread_priority;
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_node::Genesis;
 use slotsim_preflight::raise_soft_limits;
+use slotsim_replication::LOG_FILE_NAME;
 use slotsim_results::{EngineReport, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::HostIndex;
@@ -170,6 +171,8 @@ impl Coordinator<'_> {
         let states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
         self.recorded_run.iter_mut().for_each(|run| run.host_times = states.iter().map(|state| state.time).collect());
         let measured_duration = states.iter().map(|state| state.measured_wall_duration).max();
+        let log_path = self.layout.get_root().join(LOG_FILE_NAME);
+        let initial_log = read_optional_file(&log_path).ok();
         let mut hosts = ObservedHosts {
             hosts: self.launch_hosts(launcher, is_start_manual, &states)?,
             states,
@@ -206,6 +209,11 @@ impl Coordinator<'_> {
         let result = (if is_abandoned { Ok(false) } else { result }).and_then(|has_ended| {
             // Results would raise the format version of a run that only its earlier release may be able to continue.
             if is_resume_canceled {
+                // This log gets a generation before the hosts' logs and the plan do, and none after the stop.
+                recovery.iter().for_each(|guard| guard.0.supervisor.stop());
+                if read_optional_file(&log_path).ok() != initial_log {
+                    bail!("interrupted just after the hosts' data was accepted; repeat the command with this release");
+                }
                 bail!(
                     "interrupted before the hosts' data was accepted, so the run keeps its previous results and options"
                 );

@@ -78,7 +78,7 @@ pub fn resume(
     if plan.clock != ClockMode::Wall {
         slotsim_files::enable_full_disk_wait();
     }
-    StartFiles::restore_backup(&layout).map_err(StartError::from)?;
+    StartFiles::restore_backup(&layout, &changes).map_err(StartError::from)?;
     let plan = read_plan()?;
     if plan.is_setup_pending && !layout.get_host_directory(0).exists() {
         return prepare_unstarted_run(directory, &plan, Deployment::default())

@@ -1,6 +1,7 @@
 //! Takes back what `resume` has written to start the hosts, unless a generation admits it.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -10,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use slotsim_control::bundle::Bundle;
 use slotsim_control::layout::{Durability, Layout, read_json, read_optional_file};
 use slotsim_control::plan::{Plan, merge_joined_hosts};
-use slotsim_files::replace_file_with_mode;
+use slotsim_files::{add_checksum, replace_file_with_mode};
 use slotsim_supervisor::GenerationId;
 
+use crate::options::DeploymentChanges;
 use crate::remote::{Launcher, is_extracted, list_admitted_hosts, release_hosts};
 use crate::takeover::add_joined_hosts;
 
@@ -36,6 +38,8 @@ enum FileCopy {
 #[derive(Serialize, Deserialize)]
 pub struct StartFiles {
     generation: GenerationId,
+    /// Those of the copy of `bundle.json`.
+    host_addresses: Vec<SocketAddr>,
     /// In the order of [`list_paths`].
     copies: [FileCopy; 5],
 }
@@ -54,24 +58,41 @@ fn list_paths(layout: &Layout) -> [PathBuf; 5] {
 impl StartFiles {
     pub fn read_files(layout: &Layout, plan: &Plan) -> Result<StartFiles> {
         let [first, second, third, fourth, fifth] = list_paths(layout).map(|path| read_copy(&path));
-        Ok(StartFiles { generation: plan.generation, copies: [first?, second?, third?, fourth?, fifth?] })
+        // `resume` reports an unreadable bundle later, and a run on one machine has none.
+        let bundle = Bundle::read_file(&layout.get_bundle_path());
+        let host_addresses = bundle.map(|bundle| bundle.cluster.list_host_addresses()).unwrap_or_default();
+        Ok(StartFiles {
+            generation: plan.generation,
+            host_addresses,
+            copies: [first?, second?, third?, fourth?, fifth?],
+        })
     }
 
     /// Stores the copies for [`StartFiles::restore_backup`].
     pub fn write_backup(&self, layout: &Layout) -> Result<()> {
         let path = layout.get_root().join(BACKUP_FILE);
-        replace_file_with_mode(&path, &serde_json::to_vec(self)?, Durability::Synced, BACKUP_MODE)
-            .with_context(|| format!("cannot write {}", path.display()))
+        replace_file_with_mode(
+            &path,
+            add_checksum(&serde_json::to_string(self)?).as_bytes(),
+            Durability::Synced,
+            BACKUP_MODE,
+        )
+        .with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub fn remove_backup(layout: &Layout) -> Result<()> {
         remove_file(&layout.get_root().join(BACKUP_FILE))
     }
 
-    /// Takes back the changes of a `resume` that was killed before its admission.
-    pub fn restore_backup(layout: &Layout) -> Result<()> {
+    /// Takes back the changes of a `resume` that was killed before its admission. `changes` are those of the current one.
+    pub fn restore_backup(layout: &Layout, changes: &DeploymentChanges) -> Result<()> {
         let path = layout.get_root().join(BACKUP_FILE);
-        let Some(mut files) = read_json::<StartFiles>(&path)? else { return Ok(()) };
+        let files = read_json::<StartFiles>(&path).with_context(|| {
+            format!(
+                "cannot take back a killed `resume`; delete {BACKUP_FILE} to continue with the options of that command"
+            )
+        })?;
+        let Some(mut files) = files else { return Ok(()) };
         let metadata = fs::symlink_metadata(&path)?;
         if !is_own_file(&metadata) || is_extracted(&metadata)? {
             let copies = list_paths(layout).into_iter().zip(&mut files.copies);
@@ -84,7 +105,11 @@ impl StartFiles {
             if !list_admitted_hosts(&cluster)?.is_empty() {
                 return StartFiles::remove_backup(layout);
             }
-            launched_cluster = read_json::<Launcher>(&layout.get_launcher_path())?.map(|_| cluster);
+            // The user may have started hosts from the current bundle, whose addresses stay or are given again by `changes`.
+            let are_addresses_kept = cluster.list_host_addresses().starts_with(&files.host_addresses)
+                || changes.launcher == Some(None) && (changes.hosts.is_some() || changes.first_port.is_some());
+            let has_launcher = read_json::<Launcher>(&layout.get_launcher_path())?.is_some();
+            launched_cluster = (has_launcher && !are_addresses_kept).then_some(cluster);
         }
         // The hosts that the killed process has launched may have ports that the restored files assign to others.
         launched_cluster.iter().try_for_each(|cluster| release_hosts(cluster, |host| !host.is_admitted))?;

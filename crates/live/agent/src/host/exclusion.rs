@@ -35,7 +35,7 @@ impl std::error::Error for Exclusion {}
 /// Asks the other hosts whether the run's log lacks host `host_index` of `cluster`. The answer of a host counts only if the
 /// members of its generation answer as admitted hosts too, because it may itself have been cut off from the run.
 pub fn find_exclusion(cluster: &ClusterSettings, host_index: HostIndex) -> Option<Exclusion> {
-    let (request, initial_count) = (create_join_request(None).ok()?, cluster.host_addresses.len());
+    let (request, initial_count) = (create_join_request(None, None).ok()?, cluster.host_addresses.len());
     let responses = call_hosts(cluster, |mut client| client.send_request::<Json<JoinResponse>>(&request).ok()?.0.ok());
     let responses = responses.into_iter().enumerate().filter_map(|(index, response)| Some((index, response?)));
     let admitted_hosts = BTreeMap::from_iter(responses.filter(|(_, (_, _, members))| !members.is_empty()));

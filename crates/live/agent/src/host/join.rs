@@ -11,6 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use slotsim_channel::Client;
 use slotsim_control::bundle::{ClusterSettings, find_local_ip, resolve_host};
 use slotsim_control::layout::get_host_root;
+use slotsim_control::machines::LaunchOrigin;
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_supervisor::{HostIndex, JoinedHost};
 
@@ -46,8 +47,9 @@ impl JoinAddress {
 }
 
 /// Without `host`, the request only asks for the hosts of the run.
-pub fn create_join_request(host: Option<&JoinedHost>) -> Result<Request> {
-    Ok(Request::Join(Json(JoinRequest { build: slotsim_results::get_build_id()?.to_string(), host: host.cloned() })))
+pub fn create_join_request(host: Option<&JoinedHost>, origin: Option<LaunchOrigin>) -> Result<Request> {
+    let build = slotsim_results::get_build_id()?.to_string();
+    Ok(Request::Join(Json(JoinRequest { build, host: host.cloned(), origin })))
 }
 
 /// Sends `host` to the hosts and the coordinator, and records the hosts that they know. Returns the address of one that
@@ -55,8 +57,9 @@ pub fn create_join_request(host: Option<&JoinedHost>) -> Result<Request> {
 pub fn send_join_requests(
     cluster: &ClusterSettings,
     host: Option<&JoinedHost>,
+    origin: Option<LaunchOrigin>,
 ) -> Result<(Option<SocketAddr>, Vec<HostIndex>, BTreeSet<HostIndex>)> {
-    let request = create_join_request(host)?;
+    let request = create_join_request(host, origin)?;
     let send_request = |mut client: Client| client.send_request::<Json<JoinResponse>>(&request).ok();
     let mut responses =
         Vec::from_iter(cluster.list_host_addresses().into_iter().zip(call_hosts(cluster, send_request)));
@@ -124,12 +127,12 @@ fn bind_service(cluster: &ClusterSettings, &JoinAddress { ip, port, .. }: &JoinA
 /// Returns the index of the host with `id`, and the listener of its service if this process has chosen the address. The
 /// default `machine` is the address from which it reaches the run. With a `parent_directory`, a stopped host that has its
 /// data there continues instead, also if no other host answers, unless it is among the `bundle_lost_hosts` then. Without one
-/// the caller is a launcher, which repeats a join.
+/// the caller is a launcher, which repeats a join. The hosts refuse a join whose `origin` is superseded.
 ///
 /// A new host waits until it reaches every member, because the run would otherwise stall and lose one of the two.
 pub fn join_run(
     cluster: &ClusterSettings,
-    id: u64,
+    (id, origin): (u64, Option<LaunchOrigin>),
     machine: Option<JoinAddress>,
     parent_directory: Option<&Path>,
     bundle_lost_hosts: &[HostIndex],
@@ -140,7 +143,7 @@ pub fn join_run(
     let get_machine = |peer_address| machine.clone().map_or_else(|| JoinAddress::detect(peer_address), Ok);
     loop {
         let (peer_address, lost_hosts, silent_members) =
-            send_join_requests(cluster, candidate.as_ref().map(|(host, _)| host))?;
+            send_join_requests(cluster, candidate.as_ref().map(|(host, _)| host), origin)?;
         // After a restore, the answers may have a host as a member that the bundle has as lost.
         let lost_hosts = if peer_address.is_some() { lost_hosts } else { bundle_lost_hosts.to_vec() };
         if let Some(index) = cluster.find_joined_host(id) {
@@ -216,7 +219,7 @@ mod tests {
     #[test]
     fn host_listens_at_the_given_address_without_resolving_its_name() {
         let cluster = start_cluster(|host| Ok((host.into_iter().collect(), Vec::new(), vec![0])));
-        let (index, _listener) = join_run(&cluster, 7, create_machine(), None, &[], TIMEOUT).unwrap();
+        let (index, _listener) = join_run(&cluster, (7, None), create_machine(), None, &[], TIMEOUT).unwrap();
         assert_eq!(cluster.get_host_address(index).unwrap().ip(), IpAddr::from([127, 0, 0, 77]));
         assert_eq!(cluster.list_joined_hosts()[0].name, "machine");
     }
@@ -224,11 +227,11 @@ mod tests {
     #[test]
     fn machine_joins_only_if_it_reaches_every_member() {
         let cluster = start_cluster(|host| Ok((host.into_iter().collect(), Vec::new(), vec![0, 1])));
-        let error = join_run(&cluster, 7, create_machine(), None, &[], Duration::ZERO).unwrap_err();
+        let error = join_run(&cluster, (7, None), create_machine(), None, &[], Duration::ZERO).unwrap_err();
         assert!(error.to_string().contains("the hosts {1} of the run do not answer"), "{error}");
         // A host that has missed the failover still lists the lost one as a member.
         let cluster = start_cluster(|host| Ok((host.into_iter().collect(), vec![1], vec![0, 1])));
-        join_run(&cluster, 7, create_machine(), None, &[], TIMEOUT).unwrap();
+        join_run(&cluster, (7, None), create_machine(), None, &[], TIMEOUT).unwrap();
     }
 
     #[test]
@@ -236,7 +239,7 @@ mod tests {
         let cluster = start_cluster(|host| {
             Ok((host.map(|it| JoinedHost { id: 1, ..it }).into_iter().collect(), vec![], vec![0]))
         });
-        let (index, listener) = join_run(&cluster, 2, create_machine(), None, &[], TIMEOUT).unwrap();
+        let (index, listener) = join_run(&cluster, (2, None), create_machine(), None, &[], TIMEOUT).unwrap();
         assert_eq!((index, listener.unwrap().local_addr().ok()), (1, cluster.get_host_address(1)));
     }
 
@@ -246,7 +249,8 @@ mod tests {
         let (directory, machine) = (tempfile::tempdir().unwrap(), create_machine().unwrap());
         std::fs::create_dir(get_host_root(directory.path(), 1)).unwrap();
         cluster.learn_hosts(&[JoinedHost { id: 1, name: machine.name.clone(), address: (machine.ip, 0).into() }]);
-        let (index, _listener) = join_run(&cluster, 7, Some(machine), Some(directory.path()), &[], TIMEOUT).unwrap();
+        let (index, _listener) =
+            join_run(&cluster, (7, None), Some(machine), Some(directory.path()), &[], TIMEOUT).unwrap();
         assert_eq!(cluster.find_joined_host(7), Some(index));
     }
 
@@ -263,7 +267,8 @@ mod tests {
             JoinedHost { id: index.into(), name: machine.name.clone(), address: ([127, 0, 0, index], 0).into() }
         }));
         let restart_host = |lost_hosts: &[HostIndex]| {
-            let result = join_run(&cluster, 7, create_machine(), Some(directory.path()), lost_hosts, Duration::ZERO);
+            let result =
+                join_run(&cluster, (7, None), create_machine(), Some(directory.path()), lost_hosts, Duration::ZERO);
             result.ok().map(|(index, _)| index)
         };
         assert_eq!([&[][..], &[1], &[2], &[1, 2]].map(restart_host), [Some(2), Some(2), Some(1), None]);

@@ -76,7 +76,7 @@ pub fn run_cluster_host(
             let machine = address.as_deref().map(JoinAddress::resolve).transpose()?;
             join_run(
                 cluster,
-                u64::from_le_bytes(generate_random_bytes()?),
+                (u64::from_le_bytes(generate_random_bytes()?), None),
                 machine,
                 Some(parent_directory),
                 &Vec::from_iter(bundle.plan.membership.lost_hosts.keys().copied()),
@@ -86,8 +86,9 @@ pub fn run_cluster_host(
         HostRole::Index(index) if tasks.is_empty() => (index, None),
         HostRole::Index(position) => match tasks.get(position) {
             None => bail!("host index {position} is out of range: the run has {} hosts", tasks.len()),
-            Some(&MachineTask::Join { id, ref name, ip }) => {
-                join_run(cluster, id, Some(JoinAddress { name: name.clone(), ip, port: None }), None, &[], linger_time)?
+            Some(&MachineTask::Join { id, ref name, ip, origin }) => {
+                let machine = JoinAddress { name: name.clone(), ip, port: None };
+                join_run(cluster, (id, Some(origin)), Some(machine), None, &[], linger_time)?
             }
             Some(MachineTask::Run(hosts)) => {
                 let Some((&first, others)) = hosts.split_first() else { return Ok(()) };
@@ -98,7 +99,7 @@ pub fn run_cluster_host(
     };
     if bundle.cluster.get_host_address(host_index).is_none() && bundle.plan.clock != ClockMode::Wall {
         // The bundle may predate the host's join.
-        send_join_requests(&bundle.cluster, None)?;
+        send_join_requests(&bundle.cluster, None, None)?;
     }
     let (host_count, bundle) = (bundle.cluster.list_host_addresses().len(), Arc::new(bundle));
     ensure!(host_index < host_count, "host index {host_index} is out of range: the run has {host_count} hosts");

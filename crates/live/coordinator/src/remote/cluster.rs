@@ -237,8 +237,14 @@ impl Hosts for ClusterHosts {
     }
 
     fn check_start(&mut self) -> Result<()> {
+        // The launcher's processes exit if those of a killed `resume` have become the hosts.
+        let is_answering = |index| {
+            let contact = self.cluster_client.get_contact(index);
+            contact.answer_count > 0 && !contact.has_failed_last()
+        };
         // A host reports its failure before it exits, so the launcher's status is read first.
-        let launcher_status = self.launcher.as_ref().map(|it| it.lock().find_early_exit()).transpose()?.flatten();
+        let launcher_status =
+            self.launcher.as_ref().map(|it| it.lock().find_early_exit(is_answering)).transpose()?.flatten();
         let describe_host =
             |index: usize| format!("host {index} ({})", self.cluster_client.cluster.list_host_addresses()[index].ip());
         let (plan, mut silent_hosts, mut timeout_cause) = (self.cluster_client.get_plan(), Vec::new(), None);
@@ -264,11 +270,6 @@ impl Hosts for ClusterHosts {
             let verb = if silent_hosts.len() == 1 { "has" } else { "have" };
             bail!("{} {verb} not answered within --host-timeout: {cause}", silent_hosts.join(", "));
         }
-        // The launcher's processes exit if those of a killed `resume` have become the hosts.
-        let is_answering = |index| {
-            let contact = self.cluster_client.get_contact(index);
-            contact.answer_count > 0 && !contact.has_failed_last()
-        };
         let launcher_status = launcher_status.filter(|_| !plan.iter_members().all(is_answering));
         launcher_status.map_or(Ok(()), |status| bail!("the launcher ended before the run started ({status})"))
     }

@@ -13,7 +13,7 @@ use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::resolve_host;
 use slotsim_control::layout::Layout;
-use slotsim_control::machines::MachineTask;
+use slotsim_control::machines::{LaunchOrigin, MachineTask};
 use slotsim_control::plan::Plan;
 use slotsim_supervisor::HostIndex;
 
@@ -53,14 +53,15 @@ pub struct LaunchedHosts {
     launched_hosts: BTreeSet<HostIndex>,
     /// Whether `machines` has the hosts of the run's log. A host that the user adds later is not the launcher's.
     has_logged_hosts: bool,
-    /// Each with whether the start of the run needs it.
-    children: Vec<(Child, bool)>,
+    /// Each with the hosts for which the start of the run needs it.
+    children: Vec<(Child, Vec<HostIndex>)>,
 }
 
 impl Machine {
-    fn create_join_task(&mut self, name: &str) -> Result<MachineTask> {
+    fn create_join_task(&mut self, name: &str, plan: &Plan) -> Result<MachineTask> {
         let id = *self.join_id.get_or_insert(u64::from_le_bytes(generate_random_bytes()?));
-        Ok(MachineTask::Join { id, name: name.into(), ip: resolve_host(name)? })
+        let origin = LaunchOrigin { coordinator_id: plan.coordinator_id, generation_number: plan.generation.number };
+        Ok(MachineTask::Join { id, name: name.into(), ip: resolve_host(name)?, origin })
     }
 
     /// Returns what the machine must run. A host that has handed over its nodes is not replaced.
@@ -79,7 +80,7 @@ impl Machine {
         // No host can join the final check.
         match plan.is_stop_requested || self.hosts.first().is_some_and(|&host| has_handed_over(plan, host)) {
             true => Ok(None),
-            false => self.create_join_task(name).map(Some),
+            false => self.create_join_task(name, plan).map(Some),
         }
     }
 }
@@ -102,18 +103,25 @@ impl LaunchedHosts {
         let mut machines = Vec::from_iter(assignment.into_iter().flatten().map(create_machine));
         let create_task = |(machine, name): (&mut Machine, &String)| match machine.hosts.is_empty() {
             // The run needs no machine without a host, and its replacement reports the error later.
-            true => machine.create_join_task(name).unwrap_or(MachineTask::Run(Vec::new())),
+            true => machine.create_join_task(name, &client.get_plan()).unwrap_or(MachineTask::Run(Vec::new())),
             false => MachineTask::Run(machine.hosts.clone()),
         };
         let tasks = machines.iter_mut().zip(&launcher.machines).map(create_task).collect::<Vec<_>>();
         // `resume` continues without a machine that `ssh` cannot reach, as it does after any failure of a host.
-        let is_required = !launcher.is_ssh() || !client.get_plan().may_have_run();
+        let is_required = !client.get_plan().may_have_run();
+        let host_lists = machines.iter().zip(&tasks).filter(|it| *it.1 != MachineTask::Run(Vec::new()));
+        let host_lists = host_lists.map(|(machine, _)| machine.hosts.clone());
+        let mut required_hosts = match launcher.is_ssh() {
+            true => Vec::from_iter(host_lists.filter(|_| is_required)),
+            false => vec![client.get_plan().iter_members().collect()],
+        }
+        .into_iter();
         let children = if tasks.is_empty() {
             Vec::new()
         } else {
             launcher.spawn_tasks(layout, &mut client.lock_bundle(), tasks)?
         };
-        let children = children.into_iter().map(|child| (child, is_required)).collect();
+        let children = children.into_iter().map(|child| (child, required_hosts.next().unwrap_or_default())).collect();
         let launched_hosts = machines.iter().flat_map(|machine| &machine.hosts).copied().collect();
         machines.resize_with(launcher.machines.len(), Machine::default);
         Ok(LaunchedHosts {
@@ -126,9 +134,10 @@ impl LaunchedHosts {
         })
     }
 
-    /// Returns the status of a process that the start of the run needs, if one has ended.
-    pub fn find_early_exit(&mut self) -> Result<Option<ExitStatus>> {
-        let mut children = self.children.iter_mut().filter(|(_, is_required)| *is_required);
+    /// Returns the status of a process that the start of the run needs, if one has ended. No process is needed for a host
+    /// that `is_answering`, which a killed command may have launched.
+    pub fn find_early_exit(&mut self, is_answering: impl Fn(HostIndex) -> bool) -> Result<Option<ExitStatus>> {
+        let mut children = self.children.iter_mut().filter(|(_, hosts)| !hosts.iter().copied().all(&is_answering));
         Ok(children.find_map(|(child, _)| child.try_wait().transpose()).transpose()?)
     }
 
@@ -177,7 +186,7 @@ impl LaunchedHosts {
         }
         messages.push(match self.launcher.spawn_tasks(&self.layout, &mut client.lock_bundle(), tasks.clone()) {
             Ok(children) => {
-                self.children.extend(children.into_iter().map(|child| (child, false)));
+                self.children.extend(children.into_iter().map(|child| (child, Vec::new())));
                 format!("the launcher starts a host again on {}", names.join(", "))
             }
             Err(error) => format!("{error:#}"),
@@ -276,6 +285,22 @@ mod tests {
             LaunchedHosts::start(Launch { launcher, assignment: None }, &Layout::default(), &client).unwrap();
         let tasks = hosts.list_replacement_tasks(&client, &Plan::default());
         assert!(matches!(tasks[..], [Err(_), Ok(MachineTask::Join { .. })]), "{tasks:?}");
+    }
+
+    #[test]
+    fn exit_of_a_process_ends_the_start_only_if_its_own_host_does_not_answer() {
+        let mut child = std::process::Command::new("true").spawn().unwrap();
+        let status = child.wait().unwrap();
+        let mut hosts = LaunchedHosts {
+            launcher: Launcher::new(LaunchMethod::Ssh, Vec::new(), None),
+            layout: Layout::default(),
+            machines: Vec::new(),
+            launched_hosts: BTreeSet::new(),
+            has_logged_hosts: false,
+            children: vec![(child, vec![1])],
+        };
+        assert_eq!(hosts.find_early_exit(|host| host == 1).unwrap(), None);
+        assert_eq!(hosts.find_early_exit(|host| host != 1).unwrap(), Some(status));
     }
 
     #[test]
