@@ -6,10 +6,8 @@
 
 **Cause.** A retrieval kept its node's lease until its timeout, even if it could ask too few validators.
 
-**Fix.** While another node waits, a retrieval is preempted if the faults leave it too few sources, or if no shard has arrived for 0.5 s. It drops its shards, waits for sources without a lease, and starts
-again within the same timeout. The time grows to 1 and 2 s, so that slow validators can still complete it. The same frees the only permit of a node without a concurrency lease.
+**First fix.** While another node waited, a retrieval was preempted if the faults left it too few sources, or if no shard had arrived for 0.5 to 2 s. It dropped its shards and started again.
+That [discarded healthy retrievals on a slow network](restricted-node-times-out-downloads.md).
 
-**Cost.** A preempted retrieval fetches its shards again. Without a waiter nothing changes.
-
-**Test.** `retrieval_without_progress_releases_the_lease_for_a_waiting_node_and_continues_later` failed with the preemption disabled.
-In the finder's run the majority now served 904 of 904 downloads within 0.13 s, and those of the minority failed after 10 s.
+**Fix.** The leases and the preemption were removed, with their tests, so no node's download waits for another node's.
+The script that found the bug then got 896 of 896 downloads from the majority, with a median of 0.02 s.

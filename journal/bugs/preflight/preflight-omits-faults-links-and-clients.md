@@ -18,20 +18,18 @@ and [the download cache](scale-download-cache-exceeds-preflight.md). A large run
 
 **Not covered.** Neither disk term was compared with a run.
 
-**Downloads on more than 32 nodes.** Counting a download on every node would add 11 GB to `standard`, and refuse it on machines on which it runs. In a run of more than 32 nodes, a node
-now needs one of its host's 32 leases to retrieve a payload or keep one in memory. If another node waits, it ends the retrievals that have begun, drops its cache, moves the payloads of its
-unfinished responses to files, and returns the freed memory and the lease. The leases are in the clock's table and expire after 5 s, because a lock would stay with a stopped node.
-With one client on each of 96 validators and 2 MB payloads for 15 s, the run's `RssAnon` grew by 1,705 MB before and by 242 MB after the fix. The clients completed 1,669 and 880
-downloads, none failed, and the longest took 2.5 and 7.2 s (one run each, development build, three cores of a busy machine).
-`node_holds_payloads_in_memory_only_under_a_lease` tests one node. `memory_estimate_covers_a_download_from_each_of_many_nodes` asked for the memory of 100
-downloads, and now asks for that of as many as get a lease.
+**Open: downloads on more than 32 nodes, or several on each.** Both exceed the estimate. Counting a download on every node would add 11 GB to `standard`, and refuse it on machines on which it runs.
+A node's limits allow about 57 payloads, and counting them on 32 nodes would add 3.6 GB with 2 MB payloads and 29 GB with 16 MB.
+`memory_estimate_covers_a_download_from_each_of_many_nodes` and `memory_estimate_covers_concurrent_downloads_from_each_node` are expected failures.
 
-**Several downloads on each node.** A node's limits allowed about 57 payloads, and counting them on 32 nodes would add 3.6 GB with 2 MB payloads and 29 GB with 16 MB. A node now has one
-retrieval and two buffers, which count as nine payloads, unless it holds one of its host's concurrency leases. Those fit in 300 MB, and the estimate counts both. With eight clients on each of
-16 validators and 2 MB payloads for 12 s, their `RssAnon` grew by 761 MB before and by 348 MB after the fix, against an estimate of 600 MB. A node without a lease added up to 18 MB, and one with it up to 54 MB.
-The clients completed 1,899 and 1,548 downloads (one run each, development build, a busy machine). The estimate of a host with 32 or more nodes grows by 544 MB with 2 MB payloads, and by 2.8 GB with 16 MB.
-The tests are `node_retrieves_several_payloads_only_under_a_concurrency_lease` and `restricted_pool_has_one_retrieval_and_one_rebuild`, which do not compile without the fix.
-`memory_estimate_covers_the_measured_downloads_of_clients` now has this measurement instead of that of single downloads.
+Two bounds were built and reverted. Each figure is from one run of a development build on a busy machine, with 2 MB payloads.
+
+- A node needed one of its host's 32 download leases to retrieve a payload or keep one in memory, and took turns with waiting nodes (0852ca79). With one client on each of 96 validators for 15 s,
+  the run's `RssAnon` grew by 242 MB instead of 1,705 MB. The clients completed 880 downloads instead of 1,669, and the longest took 7.2 s instead of 2.5 s.
+  [Cut-off nodes then held all leases](cut-off-nodes-hold-download-leases.md).
+- A node had one retrieval and two buffers unless it held one of its host's concurrency leases, which fitted in 300 MB (27b9b55f). With eight clients on each of 16 validators for 12 s,
+  their `RssAnon` grew by 348 MB instead of 761 MB, and they completed 1,548 downloads instead of 1,899.
+  [The other nodes then timed out downloads on a slow network](restricted-node-times-out-downloads.md).
 
 **Byzantine and cut-off validators.** The estimate first left out their spare shards. It now takes the validators that a partition separates from a quorum in the middle of each slot,
 and those with a Byzantine fault in up to 2,000 slots of the run. The latter is an upper bound, because the fault model does not require their shards.

@@ -8,13 +8,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
     path::PathBuf,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicUsize, Ordering},
-    },
+    sync::{Arc, Weak},
     time::Instant,
 };
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Payloads that are being retrieved. A link of 1 Gbit/s takes about this many of 2 MB in the time of
 /// one retrieval (journal/decisions/one-machine.md).
@@ -22,19 +19,6 @@ const MAX_RETRIEVALS: usize = 32;
 /// The payloads that are being decoded from their shards, each on a thread.
 const MAX_REBUILDS: usize = 3;
 const MAX_MEMORY_BUFFERS: usize = 8;
-/// While the concurrency is restricted, the pool has this many, one retrieval and one rebuild.
-const MAX_RESTRICTED_MEMORY_BUFFERS: usize = 2;
-
-/// Returns the memory of downloads as a multiple of the payload. A retrieval holds its shards, which slightly exceed the
-/// payload, a rebuild adds four payloads, and one more buffer may be on its way to a file.
-const fn count_payloads(retrieval_count: usize, rebuild_count: usize, buffer_count: usize) -> usize {
-    (retrieval_count * 9).div_ceil(8) + 4 * rebuild_count + buffer_count + 1
-}
-
-/// The most memory that the downloads of a node take, as a multiple of the payload.
-pub const MAX_CONCURRENT_PAYLOAD_COUNT: usize = count_payloads(MAX_RETRIEVALS, MAX_REBUILDS, MAX_MEMORY_BUFFERS);
-/// The same for a node without its [`crate::ApiOptions::concurrency_lease`].
-pub const MAX_RESTRICTED_PAYLOAD_COUNT: usize = count_payloads(1, 1, MAX_RESTRICTED_MEMORY_BUFFERS);
 
 enum Contents {
     Memory(Bytes),
@@ -83,13 +67,13 @@ impl Buffer {
 
 /// A bounded set of the buffers that are still in use.
 struct Tier {
-    capacity: AtomicUsize,
+    capacity: usize,
     buffers: Mutex<Vec<Weak<Buffer>>>,
 }
 
 impl Tier {
     fn new(capacity: usize) -> Tier {
-        Tier { capacity: capacity.into(), buffers: Mutex::default() }
+        Tier { capacity, buffers: Mutex::default() }
     }
 
     /// Removes and returns the least recently read buffer if the insertion exceeds the capacity.
@@ -97,7 +81,7 @@ impl Tier {
         let mut buffers = self.buffers.lock();
         buffers.retain(|buffer| buffer.upgrade().is_some_and(|buffer| !buffer.is_evicted()));
         buffers.push(Arc::downgrade(buffer));
-        if buffers.len() <= self.capacity.load(Ordering::Relaxed) {
+        if buffers.len() <= self.capacity {
             return None;
         }
         let get_read_time = |&index: &usize| buffers[index].upgrade().map(|buffer| *buffer.read_at.lock());
@@ -114,10 +98,6 @@ pub(crate) struct BufferPool {
     memory: Tier,
     files: Tier,
     spill_directory: PathBuf,
-    /// Notified when a retrieval has to wait for its permit, or a buffer has to leave memory.
-    contention: Notify,
-    /// Each retrieval that waits for its permit holds a clone.
-    waiter_token: Arc<()>,
 }
 
 impl BufferPool {
@@ -129,57 +109,11 @@ impl BufferPool {
             memory: Tier::new(MAX_MEMORY_BUFFERS),
             files: Tier::new(max_file_count),
             spill_directory,
-            contention: Notify::new(),
-            waiter_token: Arc::default(),
-        }
-    }
-
-    /// Returns once the pool keeps to [`MAX_RESTRICTED_PAYLOAD_COUNT`], which it does until [`Self::lift_restriction`].
-    pub async fn restrict_concurrency(&self) -> [OwnedSemaphorePermit; 2] {
-        let reserve_permits = async |semaphore: &Arc<Semaphore>, count: usize| {
-            semaphore.clone().acquire_many_owned(count as u32).await.expect("the semaphore is never closed")
-        };
-        let permits = [
-            reserve_permits(&self.permits, MAX_RETRIEVALS - 1).await,
-            reserve_permits(&self.rebuild_permits, MAX_REBUILDS - 1).await,
-        ];
-        self.memory.capacity.store(MAX_RESTRICTED_MEMORY_BUFFERS, Ordering::Relaxed);
-        if self.count_buffers()[0] > MAX_RESTRICTED_MEMORY_BUFFERS {
-            self.move_buffers_to_files().await;
-        }
-        permits
-    }
-
-    pub fn lift_restriction(&self, reserved_permits: [OwnedSemaphorePermit; 2]) {
-        self.memory.capacity.store(MAX_MEMORY_BUFFERS, Ordering::Relaxed);
-        drop(reserved_permits);
-    }
-
-    /// Returns whether an unrestricted pool uses no more than a restricted one could.
-    pub fn is_within_restriction(&self) -> bool {
-        self.permits.available_permits() >= MAX_RETRIEVALS - 1
-            && self.count_buffers()[0] <= MAX_RESTRICTED_MEMORY_BUFFERS
-    }
-
-    /// Returns whether a retrieval waits for its permit only because the pool is restricted.
-    pub fn has_restricted_waiter(&self) -> bool {
-        Arc::strong_count(&self.waiter_token) > 1
-            && self.memory.capacity.load(Ordering::Relaxed) == MAX_RESTRICTED_MEMORY_BUFFERS
-    }
-
-    /// Returns at once while a retrieval waits for its permit, and otherwise after the next wait or spill.
-    pub async fn wait_for_contention(&self) {
-        if Arc::strong_count(&self.waiter_token) == 1 {
-            self.contention.notified().await;
         }
     }
 
     /// Permits are granted in the order of the requests.
     pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
-        if self.permits.available_permits() == 0 {
-            self.contention.notify_one();
-        }
-        let _token = self.waiter_token.clone();
         self.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
@@ -196,35 +130,18 @@ impl BufferPool {
         let contents = Mutex::new(Contents::Memory(bytes.into()));
         let buffer = Arc::new(Buffer { contents, read_at: Mutex::new(Instant::now()) });
         if let Some(displaced) = self.memory.insert_buffer(&buffer) {
-            self.contention.notify_one();
-            self.spill_buffer(displaced, permit);
+            if let Some(evicted) = self.files.insert_buffer(&displaced) {
+                *evicted.contents.lock() = Contents::Evicted;
+            }
+            let directory = self.spill_directory.clone();
+            tokio::task::spawn_blocking(move || {
+                displaced.move_to_file(directory);
+                // The next holder of `permit` must not count a buffer that only this task refers to.
+                drop(displaced);
+                drop(permit);
+            });
         }
         buffer
-    }
-
-    /// Returns once no buffer is in memory, unless one is inserted meanwhile.
-    pub async fn move_buffers_to_files(&self) {
-        loop {
-            let permit = self.acquire_copy_permit().await;
-            let Some(buffer) = self.memory.buffers.lock().pop() else { return };
-            if let Some(buffer) = buffer.upgrade() {
-                self.spill_buffer(buffer, permit);
-            }
-        }
-    }
-
-    /// Holds `permit` until `buffer` has left memory.
-    fn spill_buffer(&self, buffer: Arc<Buffer>, permit: OwnedSemaphorePermit) {
-        if let Some(evicted) = self.files.insert_buffer(&buffer) {
-            *evicted.contents.lock() = Contents::Evicted;
-        }
-        let directory = self.spill_directory.clone();
-        tokio::task::spawn_blocking(move || {
-            buffer.move_to_file(directory);
-            // The next holder of `permit` must not count a buffer that only this task refers to.
-            drop(buffer);
-            drop(permit);
-        });
     }
 
     /// Returns the numbers of buffers in memory and in files.
@@ -246,16 +163,6 @@ impl BufferPool {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test]
-    async fn restricted_pool_has_one_retrieval_and_one_rebuild() {
-        let pool = BufferPool::new(PathBuf::new(), 0);
-        let count_permits = || [&pool.permits, &pool.rebuild_permits].map(|it| it.available_permits());
-        let reserved_permits = pool.restrict_concurrency().await;
-        assert_eq!(count_permits(), [1, 1]);
-        pool.lift_restriction(reserved_permits);
-        assert_eq!(count_permits(), [MAX_RETRIEVALS, MAX_REBUILDS]);
-    }
 
     #[tokio::test]
     async fn displaces_the_least_recently_read_buffers_to_files_and_then_evicts_them() {

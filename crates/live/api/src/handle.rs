@@ -1,7 +1,6 @@
 //! What the node and the server share.
 
 use crate::{
-    download_lease::{DownloadLease, LeaseGate},
     error::{ApiError, ApiResult, ErrorCode},
     ledger::Ledger,
     payload_cache::{PayloadCache, ShardJob},
@@ -89,10 +88,6 @@ pub struct ApiOptions {
     pub get_published_slot: Box<dyn Fn() -> Slot + Send + Sync>,
     /// Returns the number of the latest generation that may have started; 0 without a host agent.
     pub get_latest_generation: Box<dyn Fn() -> u64 + Send + Sync>,
-    /// `None` if the node may serve downloads whatever the other nodes of its host do.
-    pub download_lease: Option<Arc<dyn DownloadLease>>,
-    /// Without it the node retrieves one payload at a time. `None` if the node needs no such lease.
-    pub concurrency_lease: Option<Arc<dyn DownloadLease>>,
     /// Makes the node call [`ApiHandle::answer_lookups`] soon, also while the run's clock waits.
     pub wake_node: Box<dyn Fn() + Send + Sync>,
 }
@@ -137,7 +132,6 @@ pub(crate) struct Shared {
     /// While it is true, the server handles no request.
     pub is_paused: watch::Sender<bool>,
     pub payloads: PayloadCache,
-    pub lease_gate: LeaseGate,
     pub ledger: Mutex<Ledger>,
     transfer_pool: Mutex<TransferPool>,
     /// The requests that share the next search of the input log.
@@ -169,7 +163,6 @@ impl Shared {
         Shared {
             payloads: PayloadCache::new(options.spill_directory.clone(), &options.config, jobs),
             options,
-            lease_gate: LeaseGate::default(),
             journal_lock: Default::default(),
             publication_lock: Default::default(),
             progress: watch::Sender::default(),

@@ -8,9 +8,7 @@
 
 mod buffers;
 mod client_socket;
-mod concurrency_lease;
 mod descriptors;
-mod download_lease;
 mod error;
 mod events;
 mod generations;
@@ -21,7 +19,6 @@ mod metrics;
 mod origin;
 mod payload_cache;
 mod payloads;
-mod preemption;
 mod proofs;
 mod records;
 mod request_queue;
@@ -41,8 +38,6 @@ mod timeout;
 mod transactions;
 mod transfer_pool;
 
-pub use buffers::{MAX_CONCURRENT_PAYLOAD_COUNT, MAX_RESTRICTED_PAYLOAD_COUNT};
-pub use download_lease::DownloadLease;
 pub use handle::{ApiHandle, ApiOptions, Counters, GenerationStart};
 pub use server::start_server;
 pub use submissions::MAX_BATCH_SIZE;

@@ -11,10 +11,7 @@ use slotsim_types::{Config, Payload, PayloadId};
 use std::{
     collections::{HashMap, VecDeque},
     path::PathBuf,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicU64, AtomicUsize},
-    },
+    sync::{Arc, Weak, atomic::AtomicU64},
     time::Duration,
 };
 use tokio::sync::{mpsc, oneshot, watch};
@@ -42,8 +39,6 @@ pub(crate) struct ShardJob {
     pub timeout: Duration,
     /// Whether a shard counts only if it matches the commitment of `payload`.
     pub verifies_shards: bool,
-    /// Counts the shards that have arrived.
-    pub shard_count: Arc<AtomicUsize>,
     pub result: oneshot::Sender<CollectionResult>,
 }
 
@@ -126,10 +121,6 @@ impl PayloadCache {
         cached.retain(|(other, _)| !Arc::ptr_eq(other, retrieval));
         cached.truncate(CACHED_BUFFERS - 1);
         cached.push_front((retrieval.clone(), true));
-    }
-
-    pub fn evict_cached(&self) {
-        self.cached.lock().clear();
     }
 
     pub fn evict_unused(&self) -> bool {

@@ -265,8 +265,6 @@ mod tests {
             iter_logged_transfers: Box::new(|| unreachable!()),
             get_latest_generation: Box::new(|| 0),
             get_published_slot: Box::new(|| Slot(u64::MAX)),
-            download_lease: None,
-            concurrency_lease: None,
             wake_node: Box::new(|| {}),
         };
         let shared =

@@ -5,15 +5,11 @@ use crate::{
     error::{ApiError, ApiResult, ErrorCode},
     handle::Shared,
     payload_cache::{RetrievalState, ShardJob},
-    preemption::{wait_for_preemption, wait_for_sources},
 };
 use slotsim_core::CollectionResult;
 use slotsim_types::{Fragment, Payload, PayloadId};
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 use tokio::sync::{oneshot, watch};
@@ -34,48 +30,19 @@ async fn retrieve_payload(
     id: PayloadId,
     state: &watch::Sender<RetrievalState>,
 ) -> ApiResult<Arc<Buffer>> {
-    let mut preemption_count = 0;
-    loop {
-        if let Some(buffer) = attempt_retrieval(shared, id, state, preemption_count).await? {
-            return Ok(buffer);
-        }
-        preemption_count += 1;
-        let timeout = shared.get_payload_timeout();
-        if !wait_for_sources(shared, timeout).await {
-            return Err(create_timeout_error(id, timeout));
-        }
-    }
-}
-
-/// Returns `None` if the retrieval is preempted.
-async fn attempt_retrieval(
-    shared: &Shared,
-    id: PayloadId,
-    state: &watch::Sender<RetrievalState>,
-    preemption_count: usize,
-) -> ApiResult<Option<Arc<Buffer>>> {
     let (buffers, backend) = (&shared.payloads.buffers, &shared.options.backend);
-    let _lease = shared.lease_gate.wait_for_lease().await;
     // A payload that the node holds does not wait for retrievals that need other nodes.
     if let Some(payload) = find_held_payload(shared, id).await {
         let copy_permit = buffers.acquire_copy_permit().await;
-        return Ok(Some(buffers.insert_buffer(backend.get_payload_bytes(&payload), copy_permit)));
+        return Ok(buffers.insert_buffer(backend.get_payload_bytes(&payload), copy_permit));
     }
     let _permit = buffers.acquire_permit().await;
-    // Another change of the state would restart the timeouts of the requests.
-    if preemption_count == 0 {
-        state.send_replace(RetrievalState::Started);
-        shared.counters.payload_retrievals.inc();
-    }
+    state.send_replace(RetrievalState::Started);
+    shared.counters.payload_retrievals.inc();
     // A rebuild verifies the whole payload against its commitment on another thread. The API's thread, which limits the
     // rate of downloads, verifies single shards only to find a wrong one (journal/decisions/downloads.md).
     for verifies_shards in [false, true] {
-        let shard_count = Arc::new(AtomicUsize::new(0));
-        let shards = tokio::select! {
-            biased;
-            result = collect_shards(shared, id, verifies_shards, shard_count.clone()) => result?,
-            () = wait_for_preemption(shared, &shard_count, preemption_count) => return Ok(None),
-        };
+        let shards = collect_shards(shared, id, verifies_shards).await?;
         let (rebuild_permit, backend) = (buffers.acquire_rebuild_permit().await, backend.clone());
         let rebuild = tokio::task::spawn_blocking(move || {
             let encoded = backend.rebuild_payload(id, &shards)?;
@@ -85,20 +52,15 @@ async fn attempt_retrieval(
             let copy_permit = buffers.acquire_copy_permit().await;
             shared.has_rebuilt.store(true, Ordering::Relaxed);
             shared.payloads.success_count.fetch_add(1, Ordering::Relaxed);
-            return Ok(Some(buffers.insert_buffer(bytes, copy_permit)));
+            return Ok(buffers.insert_buffer(bytes, copy_permit));
         }
     }
     Err(create_unavailable_error(id, "its shards do not encode it"))
 }
 
-async fn collect_shards(
-    shared: &Shared,
-    id: PayloadId,
-    verifies_shards: bool,
-    shard_count: Arc<AtomicUsize>,
-) -> ApiResult<Vec<Fragment>> {
+async fn collect_shards(shared: &Shared, id: PayloadId, verifies_shards: bool) -> ApiResult<Vec<Fragment>> {
     let ((result, receiver), timeout) = (oneshot::channel(), shared.get_payload_timeout());
-    shared.payloads.submit_job(ShardJob { payload: id, timeout, verifies_shards, shard_count, result });
+    shared.payloads.submit_job(ShardJob { payload: id, timeout, verifies_shards, result });
     match receiver.await {
         Ok(CollectionResult::Complete(shards)) => Ok(shards),
         Ok(CollectionResult::Unavailable) => Err(create_unavailable_error(id, "too few validators hold a shard")),

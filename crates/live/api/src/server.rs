@@ -2,9 +2,7 @@
 
 use crate::{
     client_socket::ClientSocket,
-    concurrency_lease::manage_concurrency,
     descriptors::{MAX_REJECTED_CONNECTIONS, get_descriptor_shares},
-    download_lease::manage_lease,
     error::{ApiError, ErrorCode},
     events,
     handle::{ApiHandle, ApiOptions, Shared},
@@ -20,7 +18,6 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use futures_util::FutureExt;
 use hyper::{
     body::Incoming,
     server::conn::http1,
@@ -78,15 +75,6 @@ pub fn start_server(listener: std::net::TcpListener, options: ApiOptions) -> io:
     if shared.options.config.is_builder(shared.options.node) {
         runtime.spawn(commit_submissions(shared.clone(), submissions));
         runtime.spawn(follow_saved_slots(shared.clone()));
-    }
-    if let Some(lease) = shared.options.concurrency_lease.clone() {
-        let permits = shared.payloads.buffers.restrict_concurrency().now_or_never();
-        let (permits, shared) = (permits.expect("no retrieval has started"), shared.clone());
-        runtime.spawn(async move { manage_concurrency(&shared.payloads.buffers, permits, &*lease).await });
-    }
-    if let Some(lease) = shared.options.download_lease.clone() {
-        let (guard, shared) = (shared.lease_gate.close_gate(), shared.clone());
-        runtime.spawn(async move { manage_lease(&shared.lease_gate, guard, &*lease, &shared.payloads).await });
     }
     runtime.spawn(run_shard_fetcher(shared.clone(), jobs));
     let (stop_sender, stop_receiver) = oneshot::channel();

@@ -4,20 +4,14 @@ use crate::{
     descriptors::get_descriptor_shares,
     handle::Shared,
     payload_cache::ShardJob,
-    preemption::{BlockTimer, REFRESH_INTERVAL},
     request_queue::{RequestBatch, RequestQueue},
     response_times::ResponseTimes,
     shard_service::fetch_shards,
 };
 use slotsim_core::{RequestPolicy, ShardResponse, ShardScheduler};
 use slotsim_spec::draws::iter_shard_holders;
-use slotsim_types::{Bitmap, MILLISECOND, Nanos, NodeId, PayloadId, SECOND};
-use std::{
-    collections::HashMap,
-    net::SocketAddr,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use slotsim_types::{Bitmap, MILLISECOND, Nanos, NodeId, PayloadId, ProtocolTime, SECOND};
+use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
     task::{self, AbortHandle, JoinSet},
@@ -28,6 +22,8 @@ use tokio::{
 const MAX_CONNECTIONS: u64 = 64;
 /// The requests that have a connection or wait for one.
 const MAX_REQUEST_COUNT: usize = 8192;
+/// While a download runs, timeouts, faults and addresses are checked at this interval.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 
 const POLICY: RequestPolicy = RequestPolicy {
     hedge_timeout: 250 * MILLISECOND,
@@ -42,7 +38,8 @@ const POLICY: RequestPolicy = RequestPolicy {
 
 struct RunningJob {
     job: ShardJob,
-    block_timer: BlockTimer,
+    /// Since when the faults have left fewer than W sources, on the wall clock and on the run's clock.
+    blocked_since: Option<(Instant, ProtocolTime)>,
 }
 
 struct ShardFetcher {
@@ -107,7 +104,7 @@ impl ShardFetcher {
         // All jobs ask the same validators first, so that their requests share connections.
         let validators = self.response_times.sort_validators(iter_shard_holders(config, node, 0));
         self.scheduler.start_collection(payload, validators.into_iter(), POLICY);
-        self.jobs.insert(payload, RunningJob { job, block_timer: BlockTimer::default() });
+        self.jobs.insert(payload, RunningJob { job, blocked_since: None });
         self.refresh_jobs();
     }
 
@@ -133,8 +130,11 @@ impl ShardFetcher {
         self.refreshed_at = now;
         let is_blocked = !options.config.can_rebuild(&self.sources);
         let mut ended_payloads = Vec::new();
-        for RunningJob { job, block_timer } in self.jobs.values_mut() {
-            let has_timed_out = block_timer.check_timeout(is_blocked, run_time, job.timeout);
+        for RunningJob { job, blocked_since, .. } in self.jobs.values_mut() {
+            *blocked_since = is_blocked.then(|| blocked_since.unwrap_or((now, run_time)));
+            let has_timed_out = blocked_since.is_some_and(|(instant, time)| {
+                (now - instant).max(Duration::from_nanos((run_time - time).max(0) as u64)) >= job.timeout
+            });
             ended_payloads.extend((has_timed_out || job.result.is_closed()).then_some(job.payload));
         }
         for payload in ended_payloads {
@@ -150,9 +150,6 @@ impl ShardFetcher {
             }
             response => response,
         };
-        if let (ShardResponse::Shard(_), Some(running)) = (&response, self.jobs.get(&payload)) {
-            running.job.shard_count.fetch_add(1, Ordering::Relaxed);
-        }
         let result = self.scheduler.handle_response(&self.shared.options.config, validator, &payload, response);
         if let Some(result) = result
             && let Some(job) = self.remove_job(&payload)

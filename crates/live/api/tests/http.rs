@@ -7,7 +7,7 @@ mod mock_validators;
 use common::*;
 use mock_validators::{MockResponse, MockValidators};
 use serde_json::{Value, json};
-use slotsim_api::{ApiHandle, ApiOptions, DownloadLease, GenerationStart, MAX_PENDING_TRANSFERS, start_server};
+use slotsim_api::{ApiHandle, ApiOptions, GenerationStart, MAX_PENDING_TRANSFERS, start_server};
 use slotsim_backend::{GENESIS_BALANCE, KeySet, MAX_RECEIPT_COUNT, RealBackend};
 use slotsim_journal::HostJournal;
 use slotsim_store::Store;
@@ -97,8 +97,6 @@ impl TestNode {
             synchronize_log: Box::new(|| true),
             get_latest_generation: Box::new(|| 0),
             get_published_slot: Box::new(|| Slot(u64::MAX)),
-            download_lease: None,
-            concurrency_lease: None,
             wake_node: Box::new(|| {}),
         };
         edit_options(&mut options);
@@ -1229,113 +1227,6 @@ fn cached_payload_is_evicted_after_a_period_without_a_request() {
     assert_eq!(node.read_metric("payload_retrievals_total"), 1);
     assert!(node.api.evict_unused_payloads());
     node.wait_for_buffer_counts(0, 0);
-}
-
-#[derive(Default)]
-struct MockLease {
-    is_available: AtomicBool,
-    is_held: AtomicBool,
-    has_waiting_node: AtomicBool,
-}
-
-impl DownloadLease for MockLease {
-    fn acquire(&self) -> bool {
-        self.is_held.fetch_or(self.is_available.load(Ordering::SeqCst), Ordering::SeqCst);
-        self.is_held.load(Ordering::SeqCst)
-    }
-
-    fn release(&self) {
-        self.is_held.store(false, Ordering::SeqCst);
-    }
-
-    fn has_waiting_node(&self) -> bool {
-        self.has_waiting_node.load(Ordering::SeqCst)
-    }
-}
-
-impl MockLease {
-    fn wait_for_release(&self) {
-        let start = Instant::now();
-        while self.is_held.load(Ordering::SeqCst) {
-            assert!(start.elapsed() < TIMEOUT, "the node keeps its lease");
-            std::thread::sleep(Duration::from_millis(5));
-        }
-    }
-}
-
-#[test]
-fn node_holds_payloads_in_memory_only_under_a_lease() {
-    let lease = Arc::new(MockLease::default());
-    let node = TestNode::start_with(NodeId(0), |options| options.download_lease = Some(lease.clone()));
-    node.publish_status(true, 30);
-    node.release_shards(&node.payload);
-    let client = node.request_payload(&node.payload);
-    node.wait_for_metric("http_queued_retrievals", 1);
-    assert_eq!(node.read_metric("payload_retrievals_total"), 0);
-    lease.is_available.store(true, Ordering::SeqCst);
-    node.assert_download(client, &node.payload);
-    assert!(lease.is_held.load(Ordering::SeqCst), "the cache has a payload");
-    (0..2).for_each(|_| _ = node.api.evict_unused_payloads());
-    lease.wait_for_release();
-
-    // Stalled clients do not keep the lease from another node, and finish without it.
-    let clients = node.start_stalled_downloads();
-    lease.is_available.store(false, Ordering::SeqCst);
-    lease.has_waiting_node.store(true, Ordering::SeqCst);
-    lease.wait_for_release();
-    assert_eq!(node.read_metric("http_memory_payloads"), 0);
-    clients.into_iter().zip(&node.large_payloads).for_each(|(client, payload)| node.assert_download(client, payload));
-}
-
-#[test]
-fn node_retrieves_several_payloads_only_under_a_concurrency_lease() {
-    let lease = Arc::new(MockLease::default());
-    let node = TestNode::start_with(NodeId(0), |options| options.concurrency_lease = Some(lease.clone()));
-    let clients = node.start_stalled_downloads();
-    node.wait_for_buffer_counts(2, clients.len() as u64 - 2);
-    clients.into_iter().zip(&node.large_payloads).for_each(|(client, payload)| node.assert_download(client, payload));
-
-    // A retrieval whose shards never arrive gives way to the next one.
-    node.publish_status(true, 40);
-    let blocked_clients = node.start_blocked_retrievals(1);
-    node.release_shards(&node.payload);
-    node.assert_download(node.request_payload(&node.payload), &node.payload);
-    drop(blocked_clients);
-
-    lease.is_available.store(true, Ordering::SeqCst);
-    let clients = node.start_stalled_downloads();
-    assert!(lease.is_held.load(Ordering::SeqCst) && node.read_metric("http_memory_payloads") > 2);
-    drop(clients);
-    lease.wait_for_release();
-}
-
-#[test]
-fn retrieval_without_progress_releases_the_lease_for_a_waiting_node_and_continues_later() {
-    for is_cut_off in [true, false] {
-        let (lease, is_healed) = (Arc::new(MockLease::default()), Arc::new(AtomicBool::new(!is_cut_off)));
-        let node = TestNode::start_with(NodeId(0), |options| {
-            options.download_lease = Some(lease.clone());
-            let list_sources = std::mem::replace(&mut options.list_shard_sources, Box::new(|_| Default::default()));
-            let is_healed = is_healed.clone();
-            options.list_shard_sources =
-                Box::new(
-                    move |time| if is_healed.load(Ordering::SeqCst) { list_sources(time) } else { Default::default() },
-                );
-        });
-        node.publish_status(true, 30);
-        node.validators.set_responses(node.payload.id, |_| MockResponse::Disconnect);
-        lease.is_available.store(true, Ordering::SeqCst);
-        let client = node.request_payload(&node.payload);
-        node.wait_for_metric("payload_retrievals_total", 1);
-        lease.is_available.store(false, Ordering::SeqCst);
-        lease.has_waiting_node.store(true, Ordering::SeqCst);
-        lease.wait_for_release();
-
-        node.release_shards(&node.payload);
-        lease.has_waiting_node.store(false, Ordering::SeqCst);
-        [&*is_healed, &lease.is_available].iter().for_each(|flag| flag.store(true, Ordering::SeqCst));
-        node.assert_download(client, &node.payload);
-    }
 }
 
 #[test]

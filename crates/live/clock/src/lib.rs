@@ -6,7 +6,6 @@
 //! involve I/O. On the guided [`Schedule`] a node also runs ahead of the clock, as far as it has every message that a
 //! virtual run has predicted. `docs/concepts/clock.md` is the manual.
 
-mod download_leases;
 mod entry;
 mod flush_records;
 mod guide;
@@ -17,7 +16,6 @@ mod scheduler;
 mod table;
 mod window;
 
-pub use download_leases::{DOWNLOAD_LEASE_COUNT, DownloadLeases};
 pub use flush_records::FlushRecordTable;
 pub use guide::Mismatch;
 pub use rounds::{RoundMessage, RoundResult, Rounds};

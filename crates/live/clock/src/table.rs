@@ -1,6 +1,5 @@
 //! The clock's reading and limits, in memory that the processes of a host share. Every access is sequentially consistent.
 
-use crate::DownloadLeases;
 use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use slotsim_types::{
@@ -37,8 +36,6 @@ struct Fields {
     lease_end: AtomicBootTime,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
     slot_starts: [(AtomicU64, AtomicMonotonicTime); SLOT_HISTORY_LENGTH],
-    download_leases: DownloadLeases,
-    concurrency_leases: DownloadLeases,
     /// Indexed by node.
     event_log_lengths: [AtomicU64; MAX_NODE_COUNT],
 }
@@ -235,15 +232,6 @@ impl ClockTable {
     pub fn has_lease(&self, now: BootTime) -> bool {
         let lease_end = self.get_fields().lease_end.load(SeqCst);
         lease_end == BootTime::ZERO || now < lease_end
-    }
-
-    pub fn get_download_leases(&self) -> &DownloadLeases {
-        &self.get_fields().download_leases
-    }
-
-    /// Returns the leases that let a node retrieve several payloads at a time.
-    pub fn get_concurrency_leases(&self) -> &DownloadLeases {
-        &self.get_fields().concurrency_leases
     }
 
     /// Records that the clock reached `slot` at the monotonic time `now`.

@@ -5,7 +5,6 @@
 mod api_addresses;
 mod clock;
 mod common_tables;
-mod download_lease;
 mod encoding;
 mod environment;
 mod event_log;
@@ -33,7 +32,6 @@ mod wall;
 
 pub use api_addresses::write_api_addresses;
 pub use common_tables::CommonTables;
-pub use download_lease::count_concurrency_leases;
 pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem, remove_uncommitted_events};
 pub use genesis::{
     Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, serialize_versioned, write_secret_file,
@@ -47,9 +45,7 @@ pub use ports::{NodeAddress, PortReservation, wait_for_ports};
 pub use recovery::{
     NodePart, Replay, ReplayOutcome, finish_replay, save_running_nodes, save_stopped_node, start_replay,
 };
-pub use slotsim_api::{
-    GenerationStart, MAX_CONCURRENT_PAYLOAD_COUNT, MAX_POOLED_TRANSFERS, MAX_RESTRICTED_PAYLOAD_COUNT,
-};
+pub use slotsim_api::{GenerationStart, MAX_POOLED_TRANSFERS};
 pub use startup::{BUFFERED_PAYLOAD_COUNT, run_forked_node, run_node};
 pub use sys::release_freed_memory;
 pub use template::{NodeTemplate, serve_forks};

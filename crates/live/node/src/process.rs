@@ -2,7 +2,6 @@
 
 use crate::api_addresses::read_api_addresses;
 use crate::clock::{self, Clock};
-use crate::download_lease::{create_concurrency_lease, create_download_lease};
 use crate::environment::Environment;
 use crate::logged_inputs::{create_transfer_reader, iter_logged_transfers};
 use crate::replayed_log::ReplayedLog;
@@ -147,8 +146,6 @@ impl Process {
                 let table = publication_table.clone();
                 move || table.as_ref().map_or(0, |table| table.get_latest_generation())
             }),
-            download_lease: publication_table.clone().and_then(|table| create_download_lease(&config, table, id)),
-            concurrency_lease: publication_table.clone().and_then(|table| create_concurrency_lease(&config, table, id)),
             wake_node: Box::new(move || lookup_notifier.set_readable()),
         };
         let min_log_length = match clock {

@@ -3,10 +3,7 @@
 use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
 use slotsim_clock::ClockMode;
 use slotsim_control::layout::iter_nodes;
-use slotsim_node::{
-    BUFFERED_PAYLOAD_COUNT, MAX_CONCURRENT_PAYLOAD_COUNT, MAX_POOLED_TRANSFERS, MAX_RESTRICTED_PAYLOAD_COUNT,
-    count_concurrency_leases,
-};
+use slotsim_node::{BUFFERED_PAYLOAD_COUNT, MAX_POOLED_TRANSFERS};
 use slotsim_scenario::{FaultKind, Scenario, remove_workload_tables};
 use slotsim_types::{Availability, Config, GossipMode, GossipsubLibrary};
 
@@ -48,8 +45,9 @@ const OVERLOAD_PAYLOAD_COUNT: f64 = 0.5;
 const CODING_VALIDATOR_COUNT: f64 = 64.0;
 /// What each host's guiding run holds for each node of the whole run.
 const GUIDE_BYTES_PER_NODE: f64 = 40e3;
-/// What downloads add to their node besides the payloads and their shards.
+/// What one download adds to its node until the next deadlines: a fixed part, and a multiple of the payload.
 const DOWNLOAD_BASE_BYTES: f64 = 1.5e6;
+const DOWNLOAD_PAYLOAD_COUNT: f64 = 5.0;
 /// What a pending transfer adds to each builder: the entries of three half-full B-trees, and two copies in lists.
 const PENDING_TRANSFER_BYTES: f64 = 320.0;
 /// The memory of the largest node divided by the mean of its role.
@@ -73,7 +71,6 @@ pub struct MemoryEstimate {
     replay_bytes: f64,
     /// What each of [`CODING_VALIDATOR_COUNT`] validators adds to `validator_bytes`.
     coding_bytes: f64,
-    concurrency_lease_count: f64,
 }
 
 impl MemoryEstimate {
@@ -124,7 +121,6 @@ impl MemoryEstimate {
             payload_bytes,
             replay_bytes,
             coding_bytes: 0.0,
-            concurrency_lease_count: count_concurrency_leases(config) as f64,
         };
         if clock == ClockMode::Wall {
             return estimate;
@@ -157,12 +153,9 @@ impl MemoryEstimate {
             + (resume_bytes - builder_count * self.replay_bytes).max(0.0)
     }
 
-    /// Returns what clients add with the most downloads that the leases of the host allow.
+    /// Returns what clients add with one download from each of [`MAX_SERVING_NODE_COUNT`] of the host's nodes.
     pub fn get_client_bytes(&self, node_count: f64) -> f64 {
-        let [restricted_bytes, concurrent_bytes] =
-            [MAX_RESTRICTED_PAYLOAD_COUNT, MAX_CONCURRENT_PAYLOAD_COUNT].map(|count| count as f64 * self.payload_bytes);
-        node_count.min(MAX_SERVING_NODE_COUNT) * (DOWNLOAD_BASE_BYTES + restricted_bytes)
-            + node_count.min(self.concurrency_lease_count) * (concurrent_bytes - restricted_bytes)
+        node_count.min(MAX_SERVING_NODE_COUNT) * (DOWNLOAD_BASE_BYTES + DOWNLOAD_PAYLOAD_COUNT * self.payload_bytes)
     }
 
     /// Returns the address space of the largest process, which has up to `thread_count` threads.

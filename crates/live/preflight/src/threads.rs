@@ -1,6 +1,6 @@
 //! Estimates the threads of a host. `journal/bugs/preflight/field-preflight-undercounts-threads.md` has the measurements.
 
-use slotsim_clock::{ClockMode, DOWNLOAD_LEASE_COUNT};
+use slotsim_clock::ClockMode;
 use slotsim_switch::count_workers;
 
 /// On the protocol clock a node has its event loop, its API and its store.
@@ -11,7 +11,7 @@ const THREADS_PER_SERVING_NODE: f64 = 6.0;
 /// A builder adds a prover, a commit of transfers, a read barrier and a search of the input log.
 const THREADS_PER_BUILDER: f64 = 4.0;
 /// The nodes of a host that serve requests at one time. The run's probe adds fewer threads than theirs, on more nodes.
-pub const MAX_SERVING_NODE_COUNT: f64 = DOWNLOAD_LEASE_COUNT as f64;
+pub const MAX_SERVING_NODE_COUNT: f64 = 32.0;
 /// The agent answers this many of its nodes' queries at a time, each on a thread.
 const MAX_QUERY_THREAD_COUNT: f64 = 96.0;
 /// During a replay, besides the switch, the queries and the pools.
