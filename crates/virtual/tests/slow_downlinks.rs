@@ -336,3 +336,28 @@ fn payloads_stay_available_on_a_slow_downlink_under_a_delay() {
         }
     }
 }
+
+/// The delay begins while validator 0, whose downlink is slow, may have an overdue retrieval.
+fn format_late_delay_scenario(seed: u64, downlink: &str, delay: &str) -> String {
+    format!(
+        "seed = {seed}\nslots = 40\nextra_slots = 12\nvalidators.count = 7\nbuilders.count = 3\nprover.cost = '10%'
+        payload.size = '2MB'\neconomics.proving_budget = {{ mean = '100%', deviation = '0%' }}
+        faults = [
+            {{ kind = 'bandwidth', validators = '0', downlink = '{downlink}', slots = '6-40' }},
+            {{ kind = 'delay', amount = '{delay}', slots = '15-40' }},
+        ]"
+    )
+}
+
+#[test]
+fn payloads_stay_available_if_a_delay_begins_during_a_retrieval() {
+    (1..=12).for_each(|seed| assert_retrievals_succeed(&format_late_delay_scenario(seed, "1Mbit/s", "160ms")));
+}
+
+/// The link carries 750 kB a slot, and a retrieval lacks 1.33 MB.
+/// See journal/bugs/gossip-and-links/tretr-delay-after-first-part-starves-retrieval.md.
+#[test]
+#[should_panic(expected = "retrievals fail")]
+fn payloads_stay_available_on_a_very_slow_downlink_under_a_long_delay() {
+    (1..=12).for_each(|seed| assert_retrievals_succeed(&format_late_delay_scenario(seed, "500kbit/s", "300ms")));
+}

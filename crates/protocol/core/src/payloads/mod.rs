@@ -277,7 +277,8 @@ impl Payloads {
     }
 
     pub fn handle_retrieval_part(&mut self, context: &mut Context, from: NodeId, part: ShardPart) {
-        if let Some(shard) = self.overdue.as_mut().and_then(|overdue| overdue.add_part(context, from, part)) {
+        let slot_capacity = self.flow_control.get_slot_capacity(context);
+        if let Some(shard) = self.overdue.as_mut().and_then(|it| it.add_part(context, from, part, slot_capacity)) {
             self.handle_shard(context, from, &shard);
         }
         self.request_parts(context);

@@ -17,6 +17,8 @@ const MAX_WINDOW_BYTES: usize = 32 * RETRIEVAL_PART_BYTES;
 const PAYLOAD_WINDOW_DIVISOR: usize = 4;
 /// The window grows while a response waits in queues for at most the delay bound divided by this.
 const QUEUE_DELAY_DIVISOR: Nanos = 6;
+/// At the smallest window, a part waits in the downlink behind at most this many such windows, even if the window has just shrunk.
+const MAX_QUEUED_WINDOW_COUNT: usize = 4;
 /// A holder that has sent parts is replaced after this many timeouts without another. One that has sent none, after one.
 const MAX_TIMEOUT_COUNT: Nanos = 4;
 const MAX_TIMEOUT_SLOTS: Nanos = 2;
@@ -323,7 +325,14 @@ impl OverdueRetrievals {
     }
 
     /// Returns the unverified shard that `part` completes. Its holder is not asked again.
-    pub fn add_part(&mut self, context: &Context, from: NodeId, part: ShardPart) -> Option<Fragment> {
+    /// `slot_capacity` is that of a saturated downlink, in bytes.
+    pub fn add_part(
+        &mut self,
+        context: &Context,
+        from: NodeId,
+        part: ShardPart,
+        slot_capacity: Option<u64>,
+    ) -> Option<Fragment> {
         let ShardPart { part_index, fragment: Fragment { payload, data, .. }, .. } = part;
         let retrieval = self.retrievals.iter_mut().find(|retrieval| retrieval.payload == payload)?;
         let transfer = retrieval.transfers.get_mut(&from).filter(|_| data.0.len() <= MAX_CHUNK_BYTES as usize)?;
@@ -357,9 +366,29 @@ impl OverdueRetrievals {
             retrieval.holders.retain(|&holder| holder != from);
         }
         if !request.is_repeated && context.now >= request.sent_at {
+            // Without a saturated downlink the queue may be at a holder, and the node also requests whole shards.
+            if let Some(slot_capacity) = slot_capacity {
+                self.expire_min_round_trips(context.config, from, context.now - request.sent_at, slot_capacity);
+            }
             self.record_round_trip(context, from, context.now - request.sent_at, part_bytes);
         }
         shard
+    }
+
+    /// Forgets the shortest round trips if `round_trip_time` shows that the paths have become slower. The window would
+    /// otherwise take their delay for a queue, and stay at its minimum.
+    fn expire_min_round_trips(&mut self, config: &Config, holder: NodeId, round_trip_time: Nanos, slot_capacity: u64) {
+        let Some(base_time) = self.min_round_trip_times.get(&holder) else { return };
+        let max_queue_bytes = (MAX_QUEUED_WINDOW_COUNT * MIN_WINDOW_BYTES) as Nanos;
+        let max_queue_time =
+            max_queue_bytes.saturating_mul(config.timing.slot_duration) / slot_capacity.max(1) as Nanos;
+        let threshold = max_queue_time.max(config.get_delay_bound() / QUEUE_DELAY_DIVISOR);
+        if self.window_bytes == MIN_WINDOW_BYTES && round_trip_time - base_time > threshold {
+            self.min_round_trip_time = Nanos::MAX;
+            self.min_round_trip_times.clear();
+            let transfers = self.retrievals.iter_mut().flat_map(|retrieval| retrieval.transfers.values_mut());
+            transfers.for_each(|transfer| transfer.min_round_trip_time = None);
+        }
     }
 
     fn record_round_trip(&mut self, context: &Context, holder: NodeId, round_trip_time: Nanos, part_bytes: usize) {
