@@ -32,3 +32,11 @@ fn takeover_excuses_a_slot_only_if_its_first_candidate_and_the_previous_proposer
         assert!(matches!(result, Err(slotsim_fuzz::Failure::Stall { slot: 38, .. })), "{excluded}: {result:?}");
     }
 }
+
+/// See journal/bugs/tests/tretr-large-payload-fuzz-cases-fail.md.
+#[test]
+fn case_with_large_payloads_ends_without_a_backlog() {
+    let text = slotsim_fuzz::generate_case(2034);
+    assert!(text.contains("speedup") && text.contains("MB"), "seed 2034 has no large payloads: {text}");
+    slotsim_fuzz::check_case(&text).unwrap();
+}

@@ -3,7 +3,7 @@
 
 use super::random::Random;
 
-/// The slots without a fault at the end of a case, and its extra slots.
+/// The slots without a fault at the end of a case, and its extra slots. Those have small payloads, so that every backlog can end.
 const RECOVERY_SLOTS: u64 = 12;
 
 /// Returns the scenario without its seed.
@@ -30,7 +30,8 @@ speedup = {speedup}
 
 [payload]
 max_size = "{max_mb}MB"
-size = {{ uniform = ["0B", "{max_mb}MB"] }}
+size = "1kB"
+overrides = [{{ slots = "1-{slot_count}", size = {{ uniform = ["0B", "{max_mb}MB"] }} }}]
 
 [prover]
 cost = "10%"
