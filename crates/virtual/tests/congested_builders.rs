@@ -78,6 +78,39 @@ fn repair_of_a_lost_chunk_does_not_wait_behind_a_large_proof() {
     }
 }
 
+/// See journal/bugs/gossip-and-links/tretr-repair-budget-sustains-noops.md.
+fn assert_repairs_leave_time_for_proofs(seeds: &[u64]) {
+    for seed in seeds {
+        let text = format!(
+            "seed = {seed}\nslots = 30\nextra_slots = 4\nvalidators.count = 10\npayload.size = '2MB'
+            builders = {{ count = 2, win_shares = [1.0] }}\nprover = {{ cost = '25%', proof_wire_size = '100kB' }}
+            economics.proving_budget = {{ mean = '100%', deviation = '0%' }}
+            network.classes = [
+                {{ name = 'home', share = '70%', uplink = '50Mbit/s', downlink = '100Mbit/s' }},
+                {{ name = 'hosted', share = '30%', uplink = '1Gbit/s', downlink = '1Gbit/s' }},
+                {{ name = 'builder', share = '0%', uplink = '10Mbit/s', downlink = '1Gbit/s' }},
+            ]
+            network.overrides = [{{ builders = 'all', class = 'builder' }}]
+            faults = [{{ kind = 'no-forward', validators = '7-9' }}]"
+        );
+        let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
+        let noop_count = count_noops(&run_in_memory(&scenario, RunOptions::default()).unwrap().rows);
+        assert!(noop_count <= 2, "proofs are late: seed {seed} has {noop_count} no-ops");
+    }
+}
+
+#[test]
+fn repairs_for_validators_that_do_not_forward_leave_time_for_the_proof() {
+    assert_repairs_leave_time_for_proofs(&[47, 57]);
+}
+
+/// The proofs of this seed have so little slack that the repair of four chunks makes them late.
+#[test]
+#[should_panic(expected = "proofs are late")]
+fn repairs_leave_time_for_a_proof_without_slack() {
+    assert_repairs_leave_time_for_proofs(&[105]);
+}
+
 /// See journal/bugs/figures/congested-builder-overbids.md.
 #[test]
 fn builder_that_wins_every_slot_bids_by_its_chance() {

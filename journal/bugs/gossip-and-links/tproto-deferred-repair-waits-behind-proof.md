@@ -7,7 +7,7 @@
 **Cause.** A chunk that is lost on its way to the root of a stripe has the builder as its only source. The requests for it waited behind the shards, and the proof then overtook them and filled the uplink until the deadline.
 A12 treated them like requests for chunks that were still queued.
 
-**Fix.** Once the payload has left the uplink, requests for its chunks do not wait, until their responses have taken one `relay_timeout`. That bounds the delay of the proof, so the congestion cannot sustain itself.
+**Fix.** Once the payload has left the uplink, requests for its chunks do not wait, until their responses have taken one `relay_timeout`. That bounds the delay of the proof. [A later fix](tretr-repair-budget-sustains-noops.md) reduced this budget.
 
 | No-ops | Without A12 | Before | After |
 |---|---|---|---|

@@ -12,6 +12,8 @@ use std::collections::VecDeque;
 
 /// Further requests are dropped. Their senders repeat them after a timeout.
 const MAX_DEFERRED_REQUEST_COUNT: usize = 1 << 14;
+/// The repairs of a payload that do not wait take at most `relay_timeout` divided by this.
+const REPAIR_BUDGET_DIVISOR: Nanos = 2;
 
 /// The estimated backlog of [`Priority::Bulk`] on a builder's uplink, and the requests that wait for it.
 #[derive(Default, Saveable)]
@@ -111,6 +113,8 @@ impl Uplink {
         let has_waiting_proof = !config.has_small_proofs() && self.get_excess_backlog(context) > 0;
         let mut outputs = std::mem::take(context.outputs);
         let previous_payload = self.latest_payload.as_ref().map(|sent| sent.id);
+        // The backlog of earlier data delays the proof as much as a repair does.
+        let repair_budget = config.timing.relay_timeout / REPAIR_BUDGET_DIVISOR - self.get_backlog(context);
         let is_removed = |output: &mut Output| {
             match output {
                 Output::Send { to, message }
@@ -130,7 +134,7 @@ impl Uplink {
                         && previous_payload.is_none_or(|id| id.slot < chunk.payload.slot)
                         && context.now < config.get_observation_deadline(chunk.payload.slot)
                     {
-                        let (sent_at, repair_budget) = (context.now + backlog, config.timing.relay_timeout);
+                        let sent_at = context.now + backlog;
                         self.latest_payload = Some(SentPayload { id: chunk.payload, sent_at, repair_budget });
                     }
                 }
