@@ -158,6 +158,12 @@ impl RetrievalProbe {
                 self.request_retrieval(saved_slot);
             }
         }
+        // The recorder counts the duration of a success against the node's modelled downlink, which a probe does not use.
+        for (ended_at, measurement) in &mut results {
+            if let Measurement::Retrieval { result: RetrievalResult::Correct, requested_at, .. } = measurement {
+                *requested_at = *ended_at;
+            }
+        }
         results
     }
 }
@@ -366,7 +372,9 @@ mod tests {
         probe.running_requests.lock().remove(&1);
         assert_eq!(probe.measure_pending_retrievals(), create_expected(true));
 
-        assert_eq!(probe.take_results(requested_at + 2, Slot(1)).len(), 1);
+        // A success has no duration, because it does not use the node's modelled downlink.
+        let expected = Measurement::Retrieval { node, slot: Slot(1), result, requested_at: requested_at + 1 };
+        assert_eq!(probe.take_results(requested_at + 2, Slot(1)), [(requested_at + 1, expected)]);
         assert_eq!(probe.measure_pending_retrievals(), create_expected(false));
         assert_eq!(probe.measure_pending_retrievals(), []);
     }
