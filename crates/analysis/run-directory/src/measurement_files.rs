@@ -13,7 +13,8 @@ use slotsim_types::Slot;
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{ErrorKind, Write},
+    io::ErrorKind,
+    os::unix::fs::FileExt,
 };
 
 pub(crate) const MEASUREMENT_FILES: [&str; 4] =
@@ -30,13 +31,19 @@ pub(crate) fn write_measurements(
     let body = borsh::to_vec(&(FORMAT_VERSION, slot, measurements)).with_path(&paths[0])?;
     let body = snap::raw::Encoder::new().compress_vec(&body).with_path(&paths[0])?;
     let bytes = borsh::to_vec(&(crc32fast::hash(&body), body)).with_path(&paths[0])?;
-    directory.verify_identity()?;
-    // An overwrite in place needs no sync of the file system's metadata.
-    let write_file = |path| {
-        let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
-        file.write_all(&bytes).and_then(|()| file.sync_data())
-    };
-    paths.iter().try_for_each(|path| slotsim_files::retry_while_full(|| write_file(path)).with_path(path))
+    for path in &paths {
+        // Only a missing file is created, so a later slot cannot add one to another run that has just taken the path.
+        let is_missing = !path.exists();
+        directory.verify_identity()?;
+        let open_file = || File::options().write(true).create(is_missing).truncate(false).open(path);
+        let file = slotsim_files::retry_while_full(open_file);
+        directory.verify_identity()?;
+        // An overwrite in place needs no sync of the file system's metadata.
+        let file = file.with_path(path)?;
+        slotsim_files::retry_while_full(|| file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()))
+            .with_path(path)?;
+    }
+    Ok(())
 }
 
 /// Returns the measurements of each intact file, by the slot of their last batch.
