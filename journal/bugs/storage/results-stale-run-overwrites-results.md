@@ -40,6 +40,9 @@ removal of the checkpoints. These writes sync and wait for a full disk, which is
 The tests are `checkpoints_and_audited_slot_stay_out_of_the_next_run_at_the_same_path` and `compaction_writes_no_file_to_a_directory_that_has_replaced_the_pinned_one`.
 They failed with the checkpoints and the log written by path.
 
+**A failure in CI.** The second copy of the measurements was created after the sync of the first, with no check in between, and `suspended_run_changes_no_file_of_the_next_run_at_its_path` failed once for that.
+Each copy is now opened without being created, and written only after a further check. The unchanged test then passed 32 of 32 times under load.
+
 **Limits.** The coordinator's check and its write are two system calls, and a descriptor does not tell an emptied directory from its earlier self. A backup that is copied over the files of a running run keeps both inodes, and counts as an edit of
 those files. So does one that is copied into the emptied directory of one of several hosts, while that host is suspended.
 

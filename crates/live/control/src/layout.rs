@@ -44,11 +44,14 @@ impl Layout {
         let root = Layout::new(root)?.root;
         let path = root.join(WORKING_DIRECTORY_NAME);
         create_directory(&path.join(PROBE_DIRECTORY_NAME))?;
-        let note =
-            b"The processes of a live run need this directory. This file protects it from a cleanup of empty ones.\n";
-        replace_file(&path.join(PROBE_DIRECTORY_NAME).join("README"), note, Durability::Unsynced)?;
         std::env::set_current_dir(&path).with_context(|| format!("cannot access {}", path.display()))?;
         Ok(Layout { root: Path::new(PROBE_DIRECTORY_NAME).join("../.."), absolute_root: Some(root) })
+    }
+
+    /// Puts a file into the working directory of [`Layout::enter_root`], which a cleanup of empty directories would delete.
+    pub fn protect_working_directory(&self) -> Result<()> {
+        let path = self.root.join(WORKING_DIRECTORY_NAME).join(PROBE_DIRECTORY_NAME).join("README");
+        replace_file(&path, b"The processes of a live run need this directory.\n", Durability::Unsynced)
     }
 
     /// Returns the same files for a process whose working directory is the root.

@@ -147,6 +147,9 @@ impl JobContext {
         self.working_directory.iter().try_for_each(|directory| directory.bind_process())?;
         let lock = lock_directory(&self.layout, self.host_index)?;
         self.lock.get_or_init(|| lock);
+        if self.bundle.is_none() {
+            self.layout.protect_working_directory()?;
+        }
         create_directory(&self.layout.get_flush_position_directory())?;
         let (supervisor, read_barrier) = (self.supervisor.clone(), self.read_barrier.clone());
         let barrier_log = supervisor.clone();
