@@ -70,6 +70,7 @@ pub struct Process {
     pub replayed_log: Option<ReplayedLog>,
     /// The end of the latest replay. Clients see no new state until the clock has reached it.
     pub replay_end_time: ProtocolTime,
+    pub replay_number: u64,
     pub incarnation: Incarnation,
     /// The time of the latest state that clients were shown.
     pub published_time: ProtocolTime,
@@ -163,6 +164,7 @@ impl Process {
             flush_record_table: arguments.open_flush_record_table()?,
             replayed_log: None,
             replay_end_time: ProtocolTime::MIN,
+            replay_number: 0,
             incarnation: Incarnation::default(),
             published_time: ProtocolTime::MIN,
             published_status: Status::default(),

@@ -43,8 +43,9 @@ pub enum Cause {
     ForeignStores(HostLosses),
     #[error(
         "{count} validators would be lost, unrepaired, Byzantine or about to lose their disks, and the limit is {limit} \
-         ({}); no replay is possible, because {restart_cause}; start each host with its latest directory, not an old copy",
-        format_losses(.losses)
+         ({}); no replay is possible, because {restart_cause}; {}start each host with its latest directory, not an old copy",
+        format_losses(.losses),
+        if *.restart_cause == RestartCause::OtherBuild { "resume with that build, and " } else { "" }
     )]
     TooManyLosses { count: usize, limit: usize, losses: HostLosses, restart_cause: RestartCause },
     #[error("{error} ({}); start each host with its latest directory, not an old copy", format_losses(.losses))]

@@ -205,7 +205,7 @@ impl JobContext {
             let report = self.stores.get_report(restart.node).context("a replayed store has no stamp")?;
             self.stores.mark_unrepaired(restart.node, report.version.generation)?;
         }
-        let outcomes = slotsim_node::finish_replay(switch, nodes);
+        let outcomes = slotsim_node::finish_replay(switch, generation.number, nodes);
         write_commit(outcomes.keys().copied().collect())?;
         if outcomes.len() < nodes.len() {
             return Ok(None);

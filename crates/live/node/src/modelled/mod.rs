@@ -93,8 +93,8 @@ fn handle_frames(mut driver: ModelDriver, mut first_frame: Option<SwitchMessage>
             SwitchMessage::Request(Request::StartReplay(replay)) => {
                 return Ok(Some((replay, Some(driver.engine.store))));
             }
-            SwitchMessage::Request(Request::FinishReplay) => {
-                let response = driver.finish_replay()?;
+            SwitchMessage::Request(Request::FinishReplay { number }) => {
+                let response = driver.finish_replay(number)?;
                 if driver.is_stopped() {
                     let (process, connection, report) = driver.close_store()?;
                     connection.send_response(response)?;

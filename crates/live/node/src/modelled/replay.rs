@@ -44,7 +44,7 @@ impl<'a> ModelDriver<'a> {
         process: &'a mut Process,
         connection: &'a mut SwitchConnection,
         open_store: Option<Store>,
-        Replay { start_time, end_time, part, is_store_lost, is_unverified, generation }: Replay,
+        Replay { start_time, end_time, part, is_store_lost, is_unverified, generation, number }: Replay,
     ) -> Result<ModelDriver<'a>, NodeError> {
         let schedule = process.environment.get_schedule();
         let is_crashed = schedule.find_crash_mode(process.id, end_time - 1).is_some();
@@ -52,6 +52,7 @@ impl<'a> ModelDriver<'a> {
             process.api.withdraw_status();
         }
         process.api.set_paused(!is_crashed && schedule.has_pause(process.id, end_time - 1));
+        process.replay_number = number;
         (process.replay_end_time, process.published_status) = (end_time, Status::default());
 
         let loaded = part.map(|part| load_state(process, &part.state, start_time));
@@ -94,9 +95,9 @@ impl<'a> ModelDriver<'a> {
     }
 
     /// Verifies that the replay has repeated everything in the store and the event log, and then replaces their contents.
-    pub fn finish_replay(&mut self) -> Result<Response<ReplayOutcome>, NodeError> {
-        if !self.is_at_barrier(self.engine.process.replay_end_time) {
-            return Ok(Err("it is not at the end of a replay".into()));
+    pub fn finish_replay(&mut self, number: u64) -> Result<Response<ReplayOutcome>, NodeError> {
+        if number != self.engine.process.replay_number || !self.is_at_barrier(self.engine.process.replay_end_time) {
+            return Ok(Err(format!("it is not at the end of replay {number}")));
         }
         let LiveEngine { process, store, connection, .. } = &mut self.engine;
         if let Some(log) = process.replayed_log.take() {

@@ -53,6 +53,7 @@ fn grant_that_a_replay_cancels_gets_a_report() {
         part: None,
         is_store_lost: false,
         is_unverified: false,
+        number: 2,
         generation: (1, 1),
     }));
     let mut writer = FrameWriter::default();
@@ -80,6 +81,7 @@ fn node_reports_the_end_of_a_replay_only_after_it_has_repeated_every_event() {
         part: None,
         is_store_lost: false,
         is_unverified: false,
+        number: 2,
         generation: (1, 1),
     };
     let run_grant = |driver: &mut ModelDriver, horizon| {
@@ -94,7 +96,8 @@ fn node_reports_the_end_of_a_replay_only_after_it_has_repeated_every_event() {
 
     let mut driver = ModelDriver::start_replay(&mut process, &mut connection, Some(store), create_replay()).unwrap();
     assert!(run_grant(&mut driver, end_time - 1).unwrap() >= end_time);
-    driver.finish_replay().unwrap().unwrap();
+    assert!(driver.finish_replay(1).unwrap().is_err(), "the job of a cancelled replay has finished a later one");
+    driver.finish_replay(2).unwrap().unwrap();
     let store = driver.engine.store;
     let mut log = EventLogWriter::open(&arguments.event_log).unwrap();
     log.append_entry(&LogEntry { time: end_time - 1, item: LogItem::Event(create_view_event(Slot(3))) });

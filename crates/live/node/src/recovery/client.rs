@@ -78,17 +78,17 @@ pub fn start_replay(switch: &Switch, node: NodeId, mut replay: Replay) {
     OpenRequest::send(switch, node, &Request::StartReplay(Box::new(replay)));
 }
 
-/// Makes `nodes` keep their replay, while the clock is at a barrier at its end. The result lacks those that have ended or refused.
+/// Makes `nodes` keep the replay with `number`, while the clock is at a barrier at its end. The result lacks those that have ended or refused.
 ///
 /// A node that does not run has closed its store and logged its outage. Its process waits to be killed.
-pub fn finish_replay(switch: &Switch, nodes: &[NodeId]) -> BTreeMap<NodeId, ReplayOutcome> {
+pub fn finish_replay(switch: &Switch, number: u64, nodes: &[NodeId]) -> BTreeMap<NodeId, ReplayOutcome> {
     let finish_node = |request: OpenRequest| {
         let outcome = request.wait_for_response().ok()?;
         // The node publishes its state with that report, and may have to stop for a crash earlier than it has reported.
         switch.update_scheduler(|scheduler| scheduler.request_report(request.node));
         Some((request.node, outcome))
     };
-    send_requests(switch, nodes, &Request::FinishReplay).into_iter().filter_map(finish_node).collect()
+    send_requests(switch, nodes, &Request::FinishReplay { number }).into_iter().filter_map(finish_node).collect()
 }
 
 fn send_requests(switch: &Switch, nodes: &[NodeId], request: &Request) -> Vec<OpenRequest> {

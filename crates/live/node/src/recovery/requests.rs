@@ -22,6 +22,8 @@ pub struct Replay {
     /// Whether the node may have handled inputs in a wrong order, so that the replay replaces its files without a comparison.
     pub is_unverified: bool,
     pub generation: RunGeneration,
+    /// The number of the generation that begins with this replay.
+    pub number: u64,
 }
 
 #[derive(Saveable)]
@@ -36,7 +38,9 @@ pub(crate) enum Request {
     },
     StartReplay(Box<Replay>),
     /// The response is a [`super::ReplayOutcome`].
-    FinishReplay,
+    FinishReplay {
+        number: u64,
+    },
 }
 
 /// A node refuses a request that a later replay has made obsolete.

@@ -135,6 +135,7 @@ impl Agent {
                         part: parts.remove(&node.id),
                         is_store_lost: replay.lost_nodes.contains(&node.id),
                         is_unverified,
+                        number: replay.generation.number,
                         generation: (number, id),
                     });
                 }
