@@ -90,3 +90,7 @@
 - [A node that could not start disturbed the run](storage-deleted-cache-file-disturbs-run.md)
 - [A test failed because the kernel continued its stopped host](test-host-continued-by-the-kernel.md)
 - [The supervisor's padding saturated a slow link, and stopped a run without a fault](tlast-padding-saturates-slow-link.md)
+- [The nodes of a host that had just left counted as lost disks](tmoves-departed-host-counts-as-lost-disks.md)
+- [Nodes that returned from a planned move lacked the shards and votes of its replay](tmoves-reversed-move-loses-shards.md)
+- [The job of a cancelled replay made nodes write the next one](trev-cancelled-job-writes-later-replay.md)
+- [A refusal did not say that the earlier build can continue the run](trev-unfinished-replay-names-wrong-remedy.md)

@@ -31,8 +31,13 @@
 - [A reserved retrieval crawled on an idle downlink](tcore-reserved-retrieval-idles-link.md)
 - [The copies for backup roots delayed a slow builder's large proof](tcore2-backup-roots-delay-large-proof.md)
 - [A builder's congested uplink stayed congested](tcore2-builder-uplink-congestion-persists.md)
+- [A reservation left a retrieval only parts that could not use the downlink](tcore3-retrieval-crawls-on-short-slots.md)
 - [Backup relays overloaded a builder's limited uplink](tproto-backup-relays-overload-builder.md)
+- [A builder deferred the repair of a lost chunk behind its large proof](tproto-deferred-repair-waits-behind-proof.md)
 - [Under `whole`, a downlink kept the rate of a `bandwidth` fault for many slots after its end](tproto-fair-queue-outlasts-bandwidth-fault.md)
+- [A long round trip limited a retrieval like a congested holder](tproto-retrieval-throttled-by-round-trip.md)
+- [A delay that began during a retrieval kept its window at the minimum](tretr-delay-after-first-part-starves-retrieval.md)
+- [Repairs ahead of a builder's backlog made its proofs late](tretr-repair-budget-sustains-noops.md)
 - [Runs on a real network had invalid timing](unreleased-real-network-timing.md)
 - [A validator whose mesh peers were all down missed two payloads](validator-mesh-down.md)
 - [A withheld payload made the next honest block a no-op beside crashed roots](withheld-payload-ends-subscriptions.md)

@@ -8,6 +8,7 @@
 - [An interrupt while a host was down left no results](history-interrupt-writes-no-results.md)
 - [One node that was killed during the start ended the run](history-node-exit-during-resume-ends-run.md)
 - [`resume` omitted the disk mode of a scheduled `crash` fault](history-resume-omits-disk-fault.md)
+- [`resume --bundle` refused a directory whose creation it had not finished](interrupted-bundle-directory-is-refused.md)
 - [`resume` started a machine's second host on another machine](launch-resume-moves-hosts-off-their-disks.md)
 - [An empty `state.json` blocked `resume`](lead-empty-host-state-blocks-resume.md)
 - [`resume` exited because a host that had left the run could not start](lead-excluded-host-failure-ends-resume.md)
@@ -54,4 +55,14 @@
 - [A proposer sent no shard if only the withholder's bid had arrived](spread-presumed-without-bids.md)
 - [After a short write outage, a run needed 8 to 20 resumes](storage-past-write-errors-fail-resumes.md)
 - [One failed write in `resume` destroyed `genesis.json`](storage-resume-destroys-genesis.md)
+- [An interrupted `resume` kept its wrong `--hosts`](tops3-interrupted-resume-keeps-wrong-machines.md)
+- [A kill during the first stamps of the stores blocked `resume`](tops3-kill-during-store-creation-blocks-resume.md)
+- [The late hosts of a killed `resume` failed the next one](tops3-late-hosts-fail-next-resume.md)
+- [A standby took the running hosts of another release for exited](tops3-standby-misses-running-old-release.md)
+- [An interrupted `resume` left a run of 0.6.0 that neither release could finish](tops3-upgrade-interrupt-blocks-both-releases.md)
+- [A damaged `start-files.json` replaced the intact `bundle.json`](tresume-damaged-start-files-replace-bundle.md)
+- [The joining process of an ended `resume` joined under the next one](tresume-interrupted-resume-leaves-joining-host.md)
+- [The late hosts of a killed command still fail the next `resume` (partly open)](tresume-late-hosts-still-fail-next-resume.md)
+- [`resume --no-launcher` ended the hosts that the user had started](tresume-resume-ends-hosts-started-by-user.md)
+- [An interrupted `resume` denied a generation that the logs had](tresume-resume-is-admitted-after-interrupt.md)
 - [`wall_seconds` included protocol time after a `resume` on several hosts](unreleased-wall-seconds-after-resume.md)

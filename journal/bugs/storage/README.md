@@ -50,4 +50,5 @@
 - [A node ignored the second chain corruption that its API found](storage-second-corruption-not-repaired.md)
 - [A wall-clock host whose disk had stalled counted as replaced](storage-stalled-disk-counts-as-replaced.md)
 - [A live run stopped because a file vanished while its store was synced](store-vanishes-while-its-outage-is-recorded.md)
+- [A cleanup of empty directories stopped a live run](tmoves-deleted-empty-directory-stops-run.md)
 - [After a kill, a trace was verified only up to the last checkpoint](trace-is-unverified-after-a-kill.md)

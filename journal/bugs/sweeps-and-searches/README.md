@@ -36,5 +36,6 @@
 - [A sweep validated only its first seed](sweep-validates-first-seed.md)
 - [`search` cut recurring disk losses to their first period](tcore3-search-cuts-growing-repair.md)
 - [A sweep took another selection of faulty nodes for an effect of the varied key](tcore3-varied-fault-is-not-paired.md)
+- [A sweep took another draw of recipients for an effect of the varied key](tproto-random-recipients-not-paired.md)
 - [`search` accepted a value at which no slot was saved](unreleased-search-accepts-unsaved-runs.md)
 - [Sweeps and searches left out the runs with the worst arrivals](verdicts-search-drops-slowest-runs.md)

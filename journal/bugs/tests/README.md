@@ -5,6 +5,7 @@
 - [The fuzzer's check of the last slot fails at random under permanent packet loss](final-status-under-packet-loss.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [`full_disk_stops_only_that_node` failed once under load](full-disk-test-needs-cpu-time.md)
+- [The fuzzer required a block in a slot that a Byzantine candidate may take](fuzz-byzantine-candidate-takes-slot.md)
 - [Retries fill a downlink that carries about one payload a slot](fuzz-downlink-below-one-payload.md)
 - [`slotsim fuzz` named no seed when it ran out of memory](fuzz-killed-without-seed.md)
 - [The fuzzer's second run omitted two checks](fuzz-second-run-omits-checks.md)
@@ -15,3 +16,4 @@
 - [Two tests failed because runs had become faster](runs-faster-than-their-tests.md)
 - [The suite passed a recovery of any length](suite-recovery-limit-excuses-slow-recovery.md)
 - [The live fuzzer killed no node and submitted no transfer](tlogs-live-fuzzer-kills-no-node.md)
+- [The fuzzer's cases with large payloads had no time to recover](tretr-large-payload-fuzz-cases-fail.md)

@@ -66,6 +66,7 @@
 - [On several hosts, a truncated or deleted event log gave a false violation of order](storage-truncated-event-log-false-gap.md)
 - [A run on the wall clock with a killed node continued for up to 15 further slots](tcore2-wall-run-continues-after-kill.md)
 - [A late audit omitted a payload that was lost at the end of its retention](tinputs-bundle-hides-expiring-lost-payload.md)
+- [A violation counted the coordinator's downloads against a modelled downlink](tretr-probe-downloads-count-against-downlink.md)
 - [A payload that corrupt shards had destroyed expired unreported](verdicts-lost-payload-expires-unreported.md)
 - [A bad sector in a store kept a finished run incomplete](verdicts-seal-bad-sector-blocks-run.md)
 - [A run passed although truncated event logs hid four validators](verdicts-truncated-log-passes.md)
@@ -73,3 +74,4 @@
 - [A scheduled equivocation violated agreement if its events came late](verdicts-wall-late-events-false-agreement.md)
 - [A lost payload passed if it expired before the checker reached the loss](verdicts-wall-lost-payload-expires-before-check.md)
 - [A silent host made intact payloads count as lost](verdicts-wall-silent-host-false-lost-payload.md)
+- [A violation did not say that several payloads together exceeded the downlink](violation-omits-concurrent-retrievals.md)
