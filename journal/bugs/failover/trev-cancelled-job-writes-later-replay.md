@@ -10,6 +10,9 @@
 
 **Open.** By the code, a fence can read the first, empty record while the job still syncs the second, which counts complete stores as lost. That was not run.
 
+**Result.** The finder's script waits for the write that the nodes now refuse, and so ends with a harness error. With a delay in place of that wait, 5 of 5 runs lose no vote. They stop incomplete,
+because that host's stores lack the first replay and count as lost.
+
 **Test.** `node_reports_the_end_of_a_replay_only_after_it_has_repeated_every_event` now also sends an earlier number. It does not compile without the fix, so it was not seen to fail.
 
 **Cost.** None.
