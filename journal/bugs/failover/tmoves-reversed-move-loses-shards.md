@@ -32,3 +32,6 @@ that lacks a replay which another host has written. The loss of such a store is 
 histories and seed 13648 of the others end with that refusal. Seeds 0 to 59,999 of both pass.
 
 **Cost.** Each replay takes one further grant for each node, and two synced files on each host. That was not measured. The log's format 2 has a further cause of a loss.
+
+**A mutant survived.** The hosts' records also keep a node from returning after a finalized move, so `supervisor-finalized-move-is-reversed` no longer failed its test. That test now also runs with the records
+deleted, and fails with the mutant again.

@@ -362,15 +362,21 @@ fn old_copy_of_a_moved_store_gets_no_admission_and_counts_as_lost() {
 
 #[test]
 fn moved_node_that_has_run_does_not_return_if_every_host_restarts() {
-    let mut world = start_run_with_unrebuilt_move(None);
-    (world.lost_message_patterns, world.has_too_few_shards) = (&["CompleteCheckpoint"], true);
-    let published_count = world.checker.published_count;
-    run_until(&mut world, |world| world.checker.published_count > published_count);
-    cut_power(&mut world);
-    (world.lost_message_patterns, world.defect) = (&[], Some(Defect::ReplayDiffers(0)));
-    restart_machines(&mut world, 0..=4);
-    let start = assert_running(&mut world);
-    assert_eq!((start.losses.len(), start.moves.len()), (6, 0));
+    // Without the hosts' records of the replay, only the log shows that the previous stores are outdated.
+    for are_records_deleted in [false, true] {
+        let mut world = start_run_with_unrebuilt_move(None);
+        (world.lost_message_patterns, world.has_too_few_shards) = (&["CompleteCheckpoint"], true);
+        let published_count = world.checker.published_count;
+        run_until(&mut world, |world| world.checker.published_count > published_count);
+        cut_power(&mut world);
+        if are_records_deleted {
+            world.machines.iter_mut().for_each(|machine| machine.disk.replay_commit = Default::default());
+        }
+        (world.lost_message_patterns, world.defect) = (&[], Some(Defect::ReplayDiffers(0)));
+        restart_machines(&mut world, 0..=4);
+        let start = assert_running(&mut world);
+        assert_eq!((start.losses.len(), start.moves.len()), (6, 0), "{are_records_deleted}");
+    }
 }
 
 #[test]
