@@ -66,6 +66,7 @@
 - [Slots that slow clocks lose name a late message](slow-clocks-get-false-loss-cause.md)
 - [A stall that ended just before a replay was not listed](stall-before-a-replay-not-listed.md)
 - [A stall was blamed on absent builders although its slots had blocks](stall-cause-ignores-late-block.md)
+- [On the wall clock, a cancelled prover can count as an exercised option](tfinal-cancelled-wall-prover-counts-as-option.md)
 - [A trace omitted the messages of a node whose clock was slots off](trace-omits-messages-under-clock-offset.md)
 - [The `fault` column omits a builder's fault after a late proposal](unreleased-late-proposal-fault-label.md)
 - [With `vanish` after the payload, a later release improved the percentiles](vanish-hides-late-payload.md)

@@ -71,6 +71,7 @@
 - [A stalled download kept a validator from later snapshots](stalled-download-blocks-snapshots.md)
 - [`no-forward` on the fastest fifth makes honest blocks with very large proofs no-ops (partly open)](tcore-no-forward-large-proofs.md)
 - [`thirds --seed 4` resumes finality after 7 slots](thirds-seed-4.md)
+- [Three fuzz seeds fail](three-fuzz-seeds-fail.md)
 - [An honest block became a no-op while its `timely` observations were outstanding](timely-observations-miss-proposal.md)
 - [A proposer that got the parent block late never asked for its large proof](tlogs-no-forward-empties-honest-slot.md)
 - [A validator that was down across a `resume` stood in for missing votes](unreleased-down-validator-stays-unobserved.md)

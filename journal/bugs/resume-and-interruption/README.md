@@ -55,6 +55,7 @@
 - [A proposer sent no shard if only the withholder's bid had arrived](spread-presumed-without-bids.md)
 - [After a short write outage, a run needed 8 to 20 resumes](storage-past-write-errors-fail-resumes.md)
 - [One failed write in `resume` destroyed `genesis.json`](storage-resume-destroys-genesis.md)
+- [`resume --no-launcher` uses the hosts of a killed command with a wrong directory](tlast-no-launcher-adopts-mistyped-hosts.md)
 - [An interrupted `resume` kept its wrong `--hosts`](tops3-interrupted-resume-keeps-wrong-machines.md)
 - [A kill during the first stamps of the stores blocked `resume`](tops3-kill-during-store-creation-blocks-resume.md)
 - [The late hosts of a killed `resume` failed the next one](tops3-late-hosts-fail-next-resume.md)
