@@ -19,6 +19,8 @@ pub struct PendingJobs {
     pub reads: VecDeque<Job>,
     pub background: VecDeque<Job>,
     pub proofs: Vec<(BlockRef, Job)>,
+    /// The proofs whose burn has ended before their input is handled, with the CPU time that each used.
+    pub undelivered_proofs: Vec<(BlockRef, Nanos)>,
     /// The slot of the latest proof. A proof of another slot is cancelled, even if its burn has ended.
     pub proof_slot: Slot,
     /// The work that the event loop has not taken yet.

@@ -6,7 +6,7 @@ use crate::wall::disk::{Completion, DiskTask, create_flush_task};
 use crate::wall::jobs::Job;
 use slotsim_results::Measurement;
 use slotsim_store::StoreError;
-use slotsim_types::{BackgroundResult, Input, ProtocolTime};
+use slotsim_types::{BackgroundResult, BlockRef, Input, Nanos, ProtocolTime};
 
 impl Driver<'_> {
     /// Returns the fsync for the flushes that no earlier call has covered.
@@ -49,12 +49,36 @@ impl Driver<'_> {
 
     pub fn queue_finished_proofs(&mut self) {
         while let Some((block, cpu_time)) = self.prover.take_finished_proof() {
-            self.log_measurement(Measurement::ProverCpu { slot: block.slot, cpu_time });
             let pending = self.jobs.proofs.extract_if(.., |(pending_block, _)| *pending_block == block).next();
             // A cancelled proof is no longer pending. A wait for a core shows as host delay when the proof departs.
             if let Some((_, job)) = pending {
+                self.jobs.undelivered_proofs.push((block, cpu_time));
                 self.queue_input(job.modelled_finish, Input::ProofComputed(block));
+            } else {
+                self.log_cancelled_proof(block, cpu_time);
             }
         }
+    }
+
+    /// Logs the end of a proof of `block`. Returns false if it was cancelled after its burn.
+    pub(super) fn finish_proof(&mut self, block: BlockRef) -> bool {
+        let proof = self.jobs.undelivered_proofs.extract_if(.., |proof| proof.0 == block).next();
+        proof.map(|(_, cpu_time)| self.log_measurement(Measurement::ProverCpu { slot: block.slot, cpu_time })).is_some()
+    }
+
+    /// A proof that is still burning is logged when its thread ends.
+    pub(super) fn cancel_proofs(&mut self) {
+        self.jobs.proofs.clear();
+        self.prover.cancel_proofs();
+        for (block, cpu_time) in std::mem::take(&mut self.jobs.undelivered_proofs) {
+            self.log_cancelled_proof(block, cpu_time);
+        }
+    }
+
+    fn log_cancelled_proof(&mut self, BlockRef { slot, .. }: BlockRef, cpu_time: Nanos) {
+        // With one timestamp, both measurements are on the same side of the observation deadline.
+        let time = self.get_time();
+        self.process.log_measurement(time, Measurement::ProverKilled { slot });
+        self.process.log_measurement(time, Measurement::ProverCpu { slot, cpu_time });
     }
 }

@@ -163,11 +163,7 @@ impl<'process> Driver<'process> {
 
     pub fn handle_item(&mut self, due: ProtocolTime, item: Item) -> Result<(), NodeError> {
         match item {
-            Item::Input(TimedInput { input: Input::ProofComputed(block), .. })
-                if block.slot != self.jobs.proof_slot =>
-            {
-                Ok(())
-            }
+            Item::Input(TimedInput { input: Input::ProofComputed(block), .. }) if !self.finish_proof(block) => Ok(()),
             Item::Input(input) => self.handle_input(due, input),
             Item::Arrival(in_flight) => {
                 match self.network.pass_downlink(self.process.environment.get_network_conditions(due), in_flight) {

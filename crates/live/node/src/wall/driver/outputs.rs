@@ -65,12 +65,11 @@ impl Driver<'_> {
             }
             Output::Prove { block, cpu_time } => {
                 if mem::replace(&mut self.jobs.proof_slot, block.slot) != block.slot {
-                    self.jobs.proofs.clear();
-                    self.prover.cancel_proofs();
+                    self.cancel_proofs();
                 }
                 let job = Job { modelled_finish: self.modelled_finish.saturating_add(cpu_time), host_delay: 0 };
                 self.jobs.proofs.push((block, job));
-                process.log_measurement(now, Measurement::ProverStarted { slot: block.slot });
+                self.process.log_measurement(now, Measurement::ProverStarted { slot: block.slot });
                 self.prover.start_proof(block, cpu_time).context("cannot start the prover")?;
             }
             Output::Background(job) => self.start_background_job(job)?,

@@ -242,3 +242,69 @@ fn clock_offset_of_the_api_equals_that_of_the_node_also_after_a_fault_command() 
         assert_eq!(offsets.map(|offset| offset - offsets[0]), [0, 60 * SECOND, 0]);
     });
 }
+
+/// Starts a proof of `slot` that needs `cpu_time`.
+fn start_proof(driver: &mut Driver, slot: u64, cpu_time: Nanos) {
+    let block = BlockRef { slot: Slot(slot), ..BlockRef::default() };
+    driver.node = Box::new(ScriptedNode { outputs: vec![Output::Prove { block, cpu_time }], ..Default::default() });
+    driver.handle_input(ProtocolTime::ZERO, super::TimedInput { input: Input::Flushed, host_delay: 0 }).unwrap();
+}
+
+/// Waits until a prover thread has ended, and passes its result to `driver`.
+fn wait_for_prover_thread(driver: &mut Driver) {
+    use std::os::fd::AsFd;
+    let notifier = driver.process.notifier.clone();
+    let descriptor = rustix::event::PollFd::from_borrowed_fd(notifier.as_fd(), rustix::event::PollFlags::IN);
+    let mut descriptors = vec![descriptor];
+    while !sys::poll_descriptors(&mut descriptors, true).unwrap()[0] {}
+    notifier.clear_readable();
+    driver.queue_finished_proofs();
+}
+
+/// Calls `run_steps`, and then handles every queued item if `should_handle_queue`. Returns the kinds of the logged ends of
+/// the provers of slot 1.
+fn list_prover_ends(should_handle_queue: bool, run_steps: fn(&mut Driver)) -> Vec<&'static str> {
+    let items = run_validator(tempfile::tempdir().unwrap().path(), 1, Vec::new(), |driver| {
+        run_steps(driver);
+        while should_handle_queue && let Some((due, item)) = driver.pop_due_item(ProtocolTime::MAX, ProtocolTime::MAX) {
+            driver.handle_item(due, item).unwrap();
+        }
+        driver.release_effects().unwrap();
+    });
+    Vec::from_iter(items.into_iter().filter_map(|item| match item {
+        LogItem::Measurement(Measurement::ProverKilled { slot: Slot(1) }) => Some("killed"),
+        LogItem::Measurement(Measurement::ProverCpu { slot: Slot(1), .. }) => Some("cpu"),
+        _ => None,
+    }))
+}
+
+#[test]
+fn proof_that_the_next_block_cancels_during_its_burn_is_logged_as_killed() {
+    let ends = list_prover_ends(true, |driver| {
+        start_proof(driver, 1, 3600 * SECOND);
+        start_proof(driver, 2, 3600 * SECOND);
+        wait_for_prover_thread(driver);
+    });
+    assert_eq!(ends, ["killed", "cpu"]);
+}
+
+#[test]
+fn proof_that_the_next_block_cancels_after_its_burn_is_logged_as_killed() {
+    let ends = list_prover_ends(true, |driver| {
+        start_proof(driver, 1, 1);
+        wait_for_prover_thread(driver);
+        start_proof(driver, 2, 3600 * SECOND);
+    });
+    assert_eq!(ends, ["killed", "cpu"]);
+}
+
+#[test]
+fn proof_is_logged_as_finished_only_when_the_node_receives_it() {
+    for (is_received, expected) in [(false, &[][..]), (true, &["cpu"])] {
+        let ends = list_prover_ends(is_received, |driver| {
+            start_proof(driver, 1, 1);
+            wait_for_prover_thread(driver);
+        });
+        assert_eq!(ends, expected);
+    }
+}
