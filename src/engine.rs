@@ -94,7 +94,11 @@ pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result
             summary.get_exit_status()
         }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            match directory.verify_identity() {
+                // A write that the replacement has interrupted reports only a missing file.
+                Err(cause @ slotsim_results::Error::DirectoryReplaced(_)) => eprintln!("error: {cause}"),
+                _ => eprintln!("error: {error:#}"),
+            }
             if is_start_error(&error) { INVALID_INPUT } else { INCOMPLETE }
         }
     };

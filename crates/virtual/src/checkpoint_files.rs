@@ -32,12 +32,18 @@ pub fn spawn_writer<'scope>(
     directory: &RunDirectory,
     start_slot: Slot,
 ) -> Result<mpsc::SyncSender<WriteRequest>> {
-    let mut writer =
-        CheckpointWriter::new(directory.get_path(), compute_identity(directory)?, start_slot.0, MAX_TOTAL_BYTES);
+    let pinned_directory = directory.get_identity().pin_directory()?;
+    let mut writer = CheckpointWriter::new(
+        &pinned_directory.get_path(),
+        compute_identity(directory)?,
+        start_slot.0,
+        MAX_TOTAL_BYTES,
+    );
     let (sender, requests) = mpsc::sync_channel::<WriteRequest>(0);
     let (path, mut has_warned) = (directory.get_path().join(CHECKPOINT_DIRECTORY), false);
     let directory = directory.clone();
     scope.spawn(move || {
+        let _pinned_directory = pinned_directory;
         for (slot, state, files) in requests {
             // The recorder reports a replaced directory.
             if directory.verify_identity().is_ok()

@@ -43,6 +43,17 @@ impl AppendedFile {
         })
     }
 
+    /// Like [`AppendedFile::open`] for a `path` in `directory`. `should_truncate` empties the file first.
+    pub fn open_pinned(directory: &DirectoryIdentity, path: &Path, should_truncate: bool) -> Result<AppendedFile> {
+        directory.write_pinned(|root| {
+            let pinned_path = root.join(path.file_name().unwrap_or_default());
+            if should_truncate {
+                retry_while_full(|| File::create(&pinned_path)).with_path(path)?;
+            }
+            Ok(AppendedFile { path: path.to_owned(), ..AppendedFile::open(&pinned_path)? })
+        })
+    }
+
     pub fn get_path(&self) -> &Path {
         &self.path
     }
@@ -110,16 +121,22 @@ impl AppendedFile {
             return Ok(false);
         }
         if !self.is_linked().with_path(&self.path)? {
-            let temporary_path = self.path.with_added_extension("tmp");
-            let mut copy = AppendedFile::open(&temporary_path)?;
-            copy.truncate_to(0)?;
-            self.file.0.rewind().and_then(|()| io::copy(&mut self.file.0, &mut copy)).with_path(&temporary_path)?;
-            copy.sync_or_rewrite()?;
-            fs::rename(&temporary_path, &self.path).with_path(&self.path)?;
-            slotsim_files::sync_parent_directory(&self.path).with_path(&self.path)?;
-            self.file = copy.file;
+            directory.write_pinned(|root| self.restore_file(&root.join(self.path.file_name().unwrap_or_default())))?;
         }
         Ok(true)
+    }
+
+    /// Replaces the file at `path` with a copy of the open one.
+    fn restore_file(&mut self, path: &Path) -> Result<()> {
+        let temporary_path = path.with_added_extension("tmp");
+        let mut copy = AppendedFile::open(&temporary_path)?;
+        copy.truncate_to(0)?;
+        self.file.0.rewind().and_then(|()| io::copy(&mut self.file.0, &mut copy)).with_path(&temporary_path)?;
+        copy.sync_or_rewrite()?;
+        fs::rename(&temporary_path, path).with_path(path)?;
+        slotsim_files::sync_parent_directory(path).with_path(path)?;
+        self.file = copy.file;
+        Ok(())
     }
 
     /// Returns whether the path names the open file.

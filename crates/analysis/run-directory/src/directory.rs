@@ -149,10 +149,14 @@ impl RunDirectory {
         &self.path
     }
 
-    /// Fails unless the path still names the directory that was opened, without the lock file of another process. Call it
-    /// before a write by path, which could otherwise change the results of another run.
+    /// Fails unless the path still names the directory that was opened, without the lock file of another process.
     pub fn verify_identity(&self) -> Result<()> {
         self.identity.verify_path()
+    }
+
+    /// Write through the result, because a write by path could change the results of another run.
+    pub fn get_identity(&self) -> &DirectoryIdentity {
+        &self.identity
     }
 
     pub fn is_reduced(&self) -> bool {
@@ -234,18 +238,15 @@ impl RunDirectory {
 
     /// Replaces a file atomically.
     pub(crate) fn replace_file(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        self.verify_identity()?;
-        replace_file(&self.path.join(name), bytes)
+        self.identity.write_pinned(|root| replace_file(&root.join(name), bytes))
     }
 
     /// Removes a file if it exists.
     pub(crate) fn remove_file(&self, name: &str) -> Result<()> {
-        self.verify_identity()?;
-        let path = self.path.join(name);
-        match fs::remove_file(&path) {
+        self.identity.write_pinned(|root| match fs::remove_file(root.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result.with_path(&path),
-        }
+            result => result.with_path(&self.path.join(name)),
+        })
     }
 
     fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T> {

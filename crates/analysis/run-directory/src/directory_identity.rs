@@ -1,6 +1,7 @@
 //! Tells a run's own directory from another one at the same path.
 
 use crate::error::{Error, Result, WithPath};
+use slotsim_files::PinnedDirectory;
 use std::{
     fs::{self, Metadata},
     io,
@@ -48,5 +49,27 @@ impl DirectoryIdentity {
         let is_same = read_file_id(path).with_path(path)? == Some(self.directory_id)
             && lock_id.is_none_or(|id| *self.lock_id.get_or_init(|| id) == id);
         is_same.then_some(()).ok_or_else(|| Error::DirectoryReplaced(path.to_owned()))
+    }
+
+    /// Pins the directory, and verifies it afterwards, so that the result is never another directory.
+    pub fn pin_directory(&self) -> Result<PinnedDirectory> {
+        let directory = PinnedDirectory::open(&self.path);
+        self.verify_path()?;
+        directory.with_path(&self.path)
+    }
+
+    /// Calls `write_files` with the pinned path of the directory. The path in its error becomes the original one.
+    pub fn write_pinned<T>(&self, write_files: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
+        let directory = self.pin_directory()?;
+        let root = directory.get_path();
+        write_files(&root).or_else(|mut error| {
+            self.verify_path()?;
+            if let Error::File { path, .. } = &mut error
+                && let Ok(name) = path.strip_prefix(&root)
+            {
+                *path = self.path.join(name);
+            }
+            Err(error)
+        })
     }
 }

@@ -74,12 +74,12 @@ impl RunFiles {
         let csv_path = directory.get_path().join(SLOTS_CSV_FILE);
         let table = match table_prefix {
             Some(prefix) => {
-                let mut table = AppendedFile::open(&csv_path)?;
+                let mut table = AppendedFile::open_pinned(&directory.identity, &csv_path, false)?;
                 table.truncate_to(prefix.length)?;
                 table.require_prefix(prefix.length, prefix.hash)?;
                 table
             }
-            None => create_table(&csv_path)?,
+            None => create_table(directory, &csv_path)?,
         };
         let trace = is_traced.then(|| TraceWriter::open(&directory.get_path().join(TRACE_FILE))).transpose()?;
         Ok(RunFiles { directory: directory.clone(), csv_path, table, recording, trace, nodes })
@@ -104,8 +104,7 @@ impl RunFiles {
 
     /// Replaces the contents of `slots.csv` with `rows`, all of which were written before.
     pub fn rewrite_table(&mut self, rows: Vec<SlotRow>) -> Result<()> {
-        self.directory.verify_identity()?;
-        self.table = create_table(&self.csv_path)?;
+        self.table = create_table(&self.directory, &self.csv_path)?;
         append_rows(&mut self.table, rows).with_path(&self.csv_path)
     }
 
@@ -133,10 +132,11 @@ impl RunFiles {
     pub fn finish(mut self, summary: &Summary, node_hosts: &[String], has_ended: bool) -> Result<()> {
         self.recording.sync()?;
         self.table.sync_or_rewrite()?;
-        self.directory.verify_identity()?;
-        let parquet_path = self.directory.get_path().join(SLOTS_PARQUET_FILE);
-        convert_csv_to_parquet(&self.csv_path, &parquet_path, SlotRow::COLUMNS)?;
-        File::open(&parquet_path).and_then(|file| file.sync_all()).with_path(&parquet_path)?;
+        self.directory.identity.write_pinned(|root| {
+            let parquet_path = root.join(SLOTS_PARQUET_FILE);
+            convert_csv_to_parquet(&root.join(SLOTS_CSV_FILE), &parquet_path, SlotRow::COLUMNS)?;
+            File::open(&parquet_path).and_then(|file| file.sync_all()).with_path(&parquet_path)
+        })?;
         self.iter_trace_files().try_for_each(|file| file.sync_or_rewrite())?;
         self.nodes.write_file(&self.directory, summary, node_hosts)?;
         self.directory.write_json(SUMMARY_FILE, summary)?;
@@ -168,9 +168,8 @@ fn iter_trace_files(trace: &mut Option<TraceWriter>) -> impl Iterator<Item = &mu
 }
 
 /// Makes `path` a slot table that has only its header.
-fn create_table(path: &Path) -> Result<AppendedFile> {
-    slotsim_files::retry_while_full(|| File::create(path)).with_path(path)?;
-    let mut writer = csv::Writer::from_writer(AppendedFile::open(path)?);
+fn create_table(directory: &RunDirectory, path: &Path) -> Result<AppendedFile> {
+    let mut writer = csv::Writer::from_writer(AppendedFile::open_pinned(&directory.identity, path, true)?);
     writer.write_record(SlotRow::COLUMNS.iter().map(|&(name, _)| name)).with_path(path)?;
     writer.into_inner().map_err(csv::IntoInnerError::into_error).with_path(path)
 }

@@ -27,19 +27,21 @@ pub(crate) fn write_measurements(
     slot: Slot,
     measurements: (&NodeMeasurements, &PendingArrivals),
 ) -> Result<()> {
-    let paths = [0, 2].map(|offset| directory.get_path().join(MEASUREMENT_FILES[offset + slot.0 as usize % 2]));
-    let body = borsh::to_vec(&(FORMAT_VERSION, slot, measurements)).with_path(&paths[0])?;
-    let body = snap::raw::Encoder::new().compress_vec(&body).with_path(&paths[0])?;
-    let bytes = borsh::to_vec(&(crc32fast::hash(&body), body)).with_path(&paths[0])?;
-    for path in &paths {
-        // Only a missing file is created, so a later slot cannot add one to another run that has just taken the path.
+    let names = [0, 2].map(|offset| MEASUREMENT_FILES[offset + slot.0 as usize % 2]);
+    let first_path = directory.get_path().join(names[0]);
+    let body = borsh::to_vec(&(FORMAT_VERSION, slot, measurements)).with_path(&first_path)?;
+    let body = snap::raw::Encoder::new().compress_vec(&body).with_path(&first_path)?;
+    let bytes = borsh::to_vec(&(crc32fast::hash(&body), body)).with_path(&first_path)?;
+    for name in names {
+        let path = &directory.get_path().join(name);
+        // Only a missing file is created, so a later slot cannot add one to a directory that has just been emptied.
         let is_missing = !path.exists();
-        directory.verify_identity()?;
-        let open_file = || File::options().write(true).create(is_missing).truncate(false).open(path);
-        let file = slotsim_files::retry_while_full(open_file);
+        let file = directory.identity.write_pinned(|root| {
+            let open_file = || File::options().write(true).create(is_missing).truncate(false).open(root.join(name));
+            slotsim_files::retry_while_full(open_file).with_path(path)
+        })?;
         directory.verify_identity()?;
         // An overwrite in place needs no sync of the file system's metadata.
-        let file = file.with_path(path)?;
         slotsim_files::retry_while_full(|| file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()))
             .with_path(path)?;
     }

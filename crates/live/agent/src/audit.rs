@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_control::layout::{Durability, Layout, iter_nodes, read_number, write_number};
 use slotsim_rebuild::{RebuildClient, is_unrebuilt};
-use slotsim_results::{Audit, DiskTime, find_chain_end};
+use slotsim_results::{Audit, DiskTime, RunDirectory, find_chain_end};
 use slotsim_store::{Reader, StoreError};
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
 
@@ -115,6 +115,8 @@ pub struct LocalStores {
     /// Indexed by node. Empty if every store must be readable.
     failure_detectors: Arc<[NodeFailureDetector]>,
     audited_slot_paths: BTreeSet<PathBuf>,
+    /// It is verified after the directory of an audited slot has been pinned.
+    run_directory: Option<RunDirectory>,
     retention_slot_count: Option<u64>,
     is_parallel: AtomicBool,
     /// A rebuild that fails later can then no longer stop the run.
@@ -139,6 +141,7 @@ impl LocalStores {
             readers: iter_nodes(config).map(open_reader).collect(),
             failure_detectors: iter_nodes(config).map(create_detector).collect(),
             audited_slot_paths: iter_nodes(config).map(|node| get_layout(node).get_audited_slot_path()).collect(),
+            run_directory: None,
             retention_slot_count: config.custody_retention_slots,
             is_parallel: AtomicBool::new(true),
             is_final_audit: AtomicBool::new(false),
@@ -151,6 +154,11 @@ impl LocalStores {
         LocalStores { failure_detectors: Arc::default(), ..self }
     }
 
+    /// Makes a write fail if another run has taken the path of `directory`, which holds the stores.
+    pub fn require_run_directory(self, directory: &RunDirectory) -> LocalStores {
+        LocalStores { run_directory: Some(directory.clone()), ..self }
+    }
+
     /// Returns a handle of the same stores, whose [`Stores::check_access`] covers only its own reads.
     pub fn create_handle(&self) -> LocalStores {
         LocalStores {
@@ -158,6 +166,7 @@ impl LocalStores {
             directories: self.directories.clone(),
             failure_detectors: self.failure_detectors.clone(),
             audited_slot_paths: self.audited_slot_paths.clone(),
+            run_directory: self.run_directory.clone(),
             retention_slot_count: self.retention_slot_count,
             is_parallel: self.is_parallel.load(Ordering::Relaxed).into(),
             is_final_audit: self.is_final_audit.load(Ordering::Relaxed).into(),
@@ -327,6 +336,7 @@ impl Stores for LocalStores {
         self.audited_slot_paths.iter().try_for_each(|path| {
             let write_pinned_files = || {
                 let directory = slotsim_files::PinnedDirectory::open(&path.with_file_name("."))?;
+                self.run_directory.iter().try_for_each(RunDirectory::verify_identity)?;
                 write_files(&directory.get_path().join(path.file_name().unwrap_or_default()))
             };
             let describe_error =

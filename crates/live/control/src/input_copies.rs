@@ -78,11 +78,12 @@ impl InputCopies {
 
 /// Fails if `directory` no longer has `identity`, because its file is then that of another run.
 fn restore_file(memory: &MemoryCopy, directory: &Path, identity: &DirectoryIdentity) -> Result<InputLogWriter> {
-    identity.verify_path()?;
-    let path = directory.join(FILE_NAME);
-    replace_file(&path, &fs::read(memory.get_path())?, Durability::Synced)
-        .with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(InputLogWriter::open(directory)?)
+    let pinned_directory = identity.pin_directory()?;
+    replace_file(&pinned_directory.get_path().join(FILE_NAME), &fs::read(memory.get_path())?, Durability::Synced)
+        .with_context(|| format!("cannot write {}", directory.join(FILE_NAME).display()))?;
+    let mut writer = InputLogWriter::open(&pinned_directory.get_path())?;
+    writer.set_reported_directory(directory);
+    Ok(writer)
 }
 
 #[cfg(test)]

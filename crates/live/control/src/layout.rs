@@ -8,13 +8,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use slotsim_files::Durability;
-use slotsim_files::{add_checksum, format_number, has_wrong_checksum, is_disk_full, parse_number, retry_while_full};
+use slotsim_files::{
+    PROBE_DIRECTORY_NAME, PinnedDirectory, WORKING_DIRECTORY_NAME, add_checksum, format_number, has_wrong_checksum,
+    is_disk_full, parse_number, retry_while_full,
+};
 use slotsim_node::NodeArguments;
 use slotsim_types::{Config, NodeId};
-
-/// The working directory of [`Layout::enter_root`], and a subdirectory of it.
-const WORKING_DIRECTORY_NAME: &str = "working-directory";
-const PROBE_DIRECTORY_NAME: &str = "probe";
 
 /// Names the files of one run. `docs/internals/live-engine.md` describes the main ones.
 #[derive(Clone, Debug, Default, Serialize, serde::Deserialize)]
@@ -41,11 +40,21 @@ impl Layout {
     ///
     /// Each path begins with a lookup in the working directory. Emptying `root` unlinks that, and so invalidates them all.
     pub fn enter_root(root: &Path) -> Result<Layout> {
-        let root = Layout::new(root)?.root;
-        let path = root.join(WORKING_DIRECTORY_NAME);
-        create_directory(&path.join(PROBE_DIRECTORY_NAME))?;
+        let layout = Layout::new(root)?;
+        layout.create_working_directory()?;
+        let (path, root) = (layout.root.join(WORKING_DIRECTORY_NAME), layout.root);
         std::env::set_current_dir(&path).with_context(|| format!("cannot access {}", path.display()))?;
         Ok(Layout { root: Path::new(PROBE_DIRECTORY_NAME).join("../.."), absolute_root: Some(root) })
+    }
+
+    /// Creates the working directory of [`Layout::enter_root`], through which a later [`PinnedDirectory`] resolves too.
+    pub fn create_working_directory(&self) -> Result<()> {
+        create_directory(&self.root.join(WORKING_DIRECTORY_NAME).join(PROBE_DIRECTORY_NAME))
+    }
+
+    /// Returns the same files through `directory`, which has pinned the root and must outlive the result.
+    pub fn to_pinned_layout(&self, directory: &PinnedDirectory) -> Layout {
+        Layout { root: directory.get_path(), absolute_root: Some(self.get_absolute_root().into()) }
     }
 
     /// Puts a file into the working directory of [`Layout::enter_root`], which a cleanup of empty directories would delete.

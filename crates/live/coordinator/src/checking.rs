@@ -80,7 +80,7 @@ impl StreamingCheck {
         let RecorderOptions { config, backend, faults, .. } = options.clone();
         let stores: Arc<dyn Stores> = match cluster_client {
             Some(cluster_client) => cluster_client.clone(),
-            None => Arc::new(LocalStores::open(&config, |_| &plan.layout)),
+            None => Arc::new(LocalStores::open(&config, |_| &plan.layout).require_run_directory(directory)),
         };
         let gate = ReplayGate::new(plan.clone(), cluster_client.cloned(), interrupt);
         let checkpoints = Arc::<CheckpointKeeper>::default();

@@ -129,6 +129,9 @@ impl OpenRun<'_> {
         plan.last_row_slot = recorded_run.as_ref().map(RecordedRun::get_last_row_slot).unwrap_or_default();
         let (layout, faults) = (Layout::new(directory.get_path())?, recorder.get_options().faults.clone());
         let (plan, genesis) = (SharedPlan::new(layout.clone(), plan), Arc::new(genesis));
+        if cluster.is_none() {
+            plan.write_pinned(Layout::create_working_directory)?;
+        }
         let create_client =
             |cluster| ClusterClient::new(cluster, plan.clone(), &genesis.config, options.interrupt.clone());
         let cluster_client = cluster.map(create_client).transpose()?;
@@ -264,9 +267,11 @@ impl Coordinator<'_> {
         } else if is_complete {
             let config = &self.genesis.config;
             // The results are complete even if this fails, and the checkpoints then stay.
-            if self.layout.record_completion(config, 0).is_ok() {
-                remove_checkpoints(&self.layout, config, 0, &plan.list_host_nodes(config, 0));
-            }
+            _ = shared_plan.write_pinned(|layout| {
+                layout.record_completion(config, 0)?;
+                remove_checkpoints(layout, config, 0, &plan.list_host_nodes(config, 0));
+                Ok(())
+            });
         }
         result
     }

@@ -126,6 +126,8 @@ impl PreparedRun {
         )?;
         genesis.calibrated_scenario = Some(scenario.to_toml()).filter(|text| *text != genesis.scenario);
         let own_nodes = iter_nodes(&genesis.config).zip(&secrets).filter(|_| cluster.is_none());
+        // The calibration can take long enough for a user to suspend the run and start another one at its path.
+        directory.verify_identity()?;
         write_node_files(&layout, &genesis, own_nodes)?;
         if let Some(cluster) = cluster.clone() {
             let manifest = Some(directory.read_manifest()?);

@@ -32,6 +32,14 @@ impl SharedPlan {
         Ok(self.directory.iter().try_for_each(|directory| directory.verify_path())?)
     }
 
+    /// Calls `write_files` with a pinned layout. Fails if another directory has taken the path of the run.
+    pub fn write_pinned<T>(&self, write_files: impl FnOnce(&Layout) -> Result<T>) -> Result<T> {
+        let Some(identity) = &self.directory else { return write_files(&self.layout) };
+        let directory = identity.pin_directory()?;
+        let layout = self.layout.to_pinned_layout(&directory);
+        write_files(&layout).map_err(|error| layout.expand_error(error))
+    }
+
     pub fn get_copy(&self) -> Arc<Plan> {
         self.plan.lock().clone()
     }
@@ -42,8 +50,7 @@ impl SharedPlan {
         let mut plan = Plan::clone(&self.get_copy());
         change(&mut plan);
         plan.revision += 1;
-        self.verify_directory()?;
-        plan.write(&self.layout)?;
+        self.write_pinned(|layout| plan.write(layout))?;
         *self.plan.lock() = plan.into();
         Ok(())
     }

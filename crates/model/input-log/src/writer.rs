@@ -35,6 +35,11 @@ impl InputLogWriter {
         Ok(InputLogWriter { path, file, offset: reader.offset, entry_count })
     }
 
+    /// Makes later errors name the file in `directory`, for a log that was opened through another path.
+    pub fn set_reported_directory(&mut self, directory: &Path) {
+        self.path = directory.join(FILE_NAME);
+    }
+
     /// Starts a log in the empty file at `path`.
     pub fn initialize(path: &Path) -> Result<InputLogWriter, InputLogError> {
         let file = std::fs::write(path, encode_file_header()).and_then(|()| File::options().write(true).open(path));

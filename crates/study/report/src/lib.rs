@@ -43,7 +43,9 @@ pub fn write_report(directory: &Path) -> Result<PathBuf> {
 }
 
 pub fn write_run_report(directory: &RunDirectory) -> Result<PathBuf> {
-    write_page(directory.get_path(), &run_data::RunData::read(directory)?, ScriptLocation::Embedded)
+    let html = page::render_page(&page::encode_data(&run_data::RunData::read(directory)?)?, ScriptLocation::Embedded);
+    directory.get_identity().write_pinned(|root| replace_file(&root.join(REPORT_FILE), html.as_bytes()))?;
+    Ok(directory.get_path().join(REPORT_FILE))
 }
 
 /// Writes the report of a run of a sweep, without the script that [`write_shared_script`] writes for all of them.

@@ -4,15 +4,13 @@
 
 mod checksum;
 mod full_disk;
-#[cfg(target_os = "linux")]
 mod pinned_directory;
 #[cfg(target_os = "linux")]
 mod socket_directory;
 
 pub use checksum::{add_checksum, format_number, has_wrong_checksum, parse_number};
 pub use full_disk::{FULL_DISK_TIMEOUT, RetryingWriter, enable_full_disk_wait, is_disk_full, retry_while_full};
-#[cfg(target_os = "linux")]
-pub use pinned_directory::PinnedDirectory;
+pub use pinned_directory::{PROBE_DIRECTORY_NAME, PinnedDirectory, WORKING_DIRECTORY_NAME};
 use rustix::io::Errno;
 #[cfg(target_os = "linux")]
 pub use socket_directory::SocketDirectory;

@@ -42,7 +42,7 @@ impl Recorder {
         let mut entries = Vec::new();
         for file in files.iter_trace_files() {
             if is_selected(file) && !file.verify_or_restore(&directory.identity)? {
-                *file = AppendedFile::open(file.get_path())?;
+                *file = AppendedFile::open_pinned(&directory.identity, file.get_path(), false)?;
                 entries.push(Entry::ChangedFile(file.get_prefix().name));
             }
         }

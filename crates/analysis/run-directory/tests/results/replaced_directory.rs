@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, ffi::OsString, fs, path::Path};
 
 fn read_files(path: &Path) -> BTreeMap<OsString, Vec<u8>> {
     let entries = fs::read_dir(path).unwrap().map(Result::unwrap);
+    let entries = entries.filter(|entry| entry.path().is_file());
     entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap())).collect()
 }
 
@@ -18,7 +19,9 @@ fn rename_directory(path: &Path) {
 }
 
 fn empty_directory(path: &Path) {
-    read_files(path).into_keys().for_each(|name| fs::remove_file(path.join(name)).unwrap());
+    for entry in fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()) {
+        fs::remove_file(&entry).or_else(|_| fs::remove_dir_all(&entry)).unwrap();
+    }
 }
 
 /// Calls `continue_run` for a new and a resumed recorder, after a second run has completed at their path.
@@ -70,4 +73,53 @@ fn run_whose_lock_file_alone_is_deleted_completes() {
     let recorder = Recorder::create(&directory, run.options.clone()).unwrap();
     fs::remove_file(directory.get_path().join(LOCK_FILE)).unwrap();
     assert_eq!(run.complete(recorder, 1).0.get_exit_status(), 0);
+}
+
+/// Lets a second run take the path between the verification of the directory and a write, as a suspension there does.
+/// Only a live run on one machine `has_working_directory`.
+#[cfg(target_os = "linux")]
+fn assert_suspended_write_changes_no_file(clear_path: fn(&Path), has_working_directory: bool) {
+    let (_parent, directory) = create_directory();
+    let (path, mut expected) = (directory.get_path(), BTreeMap::new());
+    let lock_run = || {
+        if has_working_directory {
+            fs::create_dir_all(path.join("working-directory/probe")).unwrap();
+        }
+        lock_directory(path).unwrap()
+    };
+    let _lock = lock_run();
+    _ = directory.get_identity().write_pinned(|root| {
+        clear_path(path);
+        RunDirectory::create(Some(path), "second", "virtual", "seed = 2").unwrap();
+        let _second_lock = lock_run();
+        expected = read_files(path);
+        replace_file(&root.join(MANIFEST_FILE), b"first")
+    });
+    assert!(read_files(path) == expected, "the second run was changed");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn write_that_is_suspended_after_its_verification_changes_no_file() {
+    for clear_path in [delete_directory, rename_directory] {
+        assert_suspended_write_changes_no_file(clear_path, false);
+        assert_suspended_write_changes_no_file(clear_path, true);
+    }
+    assert_suspended_write_changes_no_file(empty_directory, true);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "the second run was changed")]
+fn suspended_write_changes_no_file_of_an_emptied_directory_without_a_working_directory() {
+    assert_suspended_write_changes_no_file(empty_directory, false);
+}
+
+#[test]
+fn error_of_a_pinned_write_names_the_original_path() {
+    let (_parent, directory) = create_directory();
+    fs::create_dir_all(directory.get_path().join("working-directory/probe")).unwrap();
+    let error = directory.get_identity().write_pinned(|root| replace_file(&root.join("absent/file"), b"")).unwrap_err();
+    let expected = format!("{}: ", directory.get_path().join("absent/file").display());
+    assert!(error.to_string().starts_with(&expected), "{error}");
 }

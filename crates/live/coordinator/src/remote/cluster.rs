@@ -127,8 +127,8 @@ impl ClusterHosts {
         // Exits decide the exit status, and this copy may be their only one.
         let durability = if state.unexpected_exits.is_empty() { Durability::Unsynced } else { Durability::Synced };
         let state = HostState { time: self.stored_times[index], ..state.clone() };
-        self.cluster_client.plan.verify_directory()?;
-        write_checked_json(&self.layout.get_host_state_path(index), &state, durability)
+        let plan = &self.cluster_client.plan;
+        plan.write_pinned(|layout| write_checked_json(&layout.get_host_state_path(index), &state, durability))
     }
 
     /// Returns one warning for all hosts that have come to `reachability` since their last warning.
@@ -193,7 +193,9 @@ impl ClusterHosts {
             }
             if let Some(sample) = host.report.sample.as_ref().filter(|sample| Some(sample.slot) != host.sampled_slot) {
                 host.sampled_slot = Some(sample.slot);
-                sample.append_to(&self.layout.get_host_directory(index).join(resources::FILE_NAME))?;
+                self.cluster_client.plan.write_pinned(|layout| {
+                    sample.append_to(&layout.get_host_directory(index).join(resources::FILE_NAME))
+                })?;
             }
         }
         let is_started = |index: usize| self.hosts[index].report.state.phase != HostPhase::Starting;
@@ -201,7 +203,8 @@ impl ClusterHosts {
         if pids != self.published_pids && (has_started || !self.published_pids.is_empty()) {
             let node_hosts = plan.list_node_hosts(&self.genesis.config);
             let get_layout = |node: NodeId| &self.hosts[node_hosts[node.as_usize()]].report.layout;
-            write_endpoints(&self.layout, &self.genesis, plan, &pids, get_layout)?;
+            let shared_plan = &self.cluster_client.plan;
+            shared_plan.write_pinned(|layout| write_endpoints(layout, &self.genesis, plan, &pids, get_layout))?;
             self.published_pids = pids;
         }
         Ok(())

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
@@ -14,7 +13,6 @@ use slotsim_checkpoint::{
     CHECKPOINT_DIRECTORY, CheckpointReader, CheckpointWriter, FilePrefix, PartEncoder, PartStore,
 };
 use slotsim_control::bundle::ClusterSettings;
-use slotsim_files::PinnedDirectory;
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{InputReader, Recorder, RecorderOptions, RunDirectory};
 use slotsim_state::{Environment, SavedState, Saver, Section};
@@ -54,7 +52,7 @@ impl CheckpointKeeper {
         recorder: &Recorder,
         cluster: Option<ClusterSettings>,
     ) -> Result<()> {
-        let (pinned_directory, directory) = (Arc::new(pin_directory(directory)?), directory.clone());
+        let (pinned_directory, directory) = (Arc::new(directory.get_identity().pin_directory()?), directory.clone());
         let (root, identity) = (&pinned_directory.get_path(), compute_identity(&recorder.get_options().config)?);
         let mut writer = CheckpointWriter::new(root, identity, get_open_slot(recorder).0, 0);
         let (mut encoder, (sender, requests)) = (PartEncoder::new(root, identity), mpsc::channel());
@@ -141,13 +139,6 @@ impl CheckpointKeeper {
     }
 }
 
-fn pin_directory(directory: &RunDirectory) -> Result<PinnedDirectory> {
-    let path = directory.get_path();
-    let pinned_directory = PinnedDirectory::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    directory.verify_identity()?;
-    Ok(pinned_directory)
-}
-
 fn get_open_slot(recorder: &Recorder) -> Slot {
     recorder.get_options().config.get_slot_at(recorder.get_watermark())
 }
@@ -189,7 +180,7 @@ pub fn fetch_checkpoint(
     cluster: &ClusterSettings,
     replay: &Replay,
 ) -> Result<bool> {
-    let pinned_directory = pin_directory(directory)?;
+    let pinned_directory = directory.get_identity().pin_directory()?;
     let (root, identity) = (&pinned_directory.get_path(), compute_identity(&options.config)?);
     let (store, id) = (
         PartStore::new(&root.join(FETCH_DIRECTORY), identity),
@@ -207,18 +198,18 @@ pub fn fetch_checkpoint(
             break;
         }
     }
-    remove_directory(&root.join(FETCH_DIRECTORY))?;
+    remove_directory(directory, FETCH_DIRECTORY)?;
     result.context("cannot fetch the run's results from any host")
 }
 
 /// Nothing reads the checkpoints of a complete live run.
 pub fn remove_checkpoints(directory: &RunDirectory) -> Result<()> {
-    directory.verify_identity()?;
-    remove_directory(&directory.get_path().join(CHECKPOINT_DIRECTORY))
+    remove_directory(directory, CHECKPOINT_DIRECTORY)
 }
 
-fn remove_directory(path: &Path) -> Result<()> {
-    match fs::remove_dir_all(path) {
+fn remove_directory(directory: &RunDirectory, name: &str) -> Result<()> {
+    let (pinned_directory, path) = (directory.get_identity().pin_directory()?, directory.get_path().join(name));
+    match fs::remove_dir_all(pinned_directory.get_path().join(name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result.with_context(|| format!("cannot remove {}", path.display())),
     }

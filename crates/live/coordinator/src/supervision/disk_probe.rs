@@ -49,7 +49,9 @@ fn read_parent_identity(path: &Path) -> Result<DirectoryIdentity> {
 
 /// Writes nothing if another run has taken the path of `directory`.
 fn write_probe(path: &Path, directory: Option<&DirectoryIdentity>) -> Result<()> {
-    directory.map_or(Ok(()), DirectoryIdentity::verify_path)?;
+    let directory = directory.map(DirectoryIdentity::pin_directory).transpose()?;
+    let name = path.file_name().unwrap_or_default();
+    let path = &directory.as_ref().map_or(path.into(), |directory| directory.get_path().join(name));
     let mut file = File::create(path)?;
     fs::remove_file(path)?;
     file.write_all(&[0])?;
