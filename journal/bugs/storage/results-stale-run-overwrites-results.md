@@ -43,7 +43,21 @@ They failed with the checkpoints and the log written by path.
 **A failure in CI.** The second copy of the measurements was created after the sync of the first, with no check in between, and `suspended_run_changes_no_file_of_the_next_run_at_its_path` failed once for that.
 Each copy is now opened without being created, and written only after a further check. The unchanged test then passed 32 of 32 times under load.
 
-**Limits.** The coordinator's check and its write are two system calls, and a descriptor does not tell an emptied directory from its earlier self. A backup that is copied over the files of a running run keeps both inodes, and counts as an edit of
+**Fifth fix.** The check and the write were still two system calls. With `strace` delaying one `openat` by 8 s while the directory was emptied and used again, the first run added
+`measurements-1.bin` to the second, or replaced its `summary.json`. A writer now pins the directory, verifies it afterwards, and writes through the descriptor. On one machine the descriptor
+is that of the agent's working directory, which the coordinator now creates first, so the write itself fails in an emptied directory. Neither delay changed a file after that.
+A run that fails while another directory has its path now always names that cause. It also verifies the directory after the calibration of the bids, which it did not do before it wrote the keys.
+
+`write_that_is_suspended_after_its_verification_changes_no_file` covers the mechanism, and does not compile without the fix. No test suspends each single writer.
+
+**Limits.** A virtual run and the coordinator of several hosts have no working directory, and a descriptor does not tell an emptied directory from its earlier self. If one of them is suspended
+between a verification and its write, and its directory is emptied and used again, that write reaches the next run.
+`suspended_write_changes_no_file_of_an_emptied_directory_without_a_working_directory` is expected to fail for that. Two remedies were not built. A subdirectory in every run would remain
+after a kill, and a lock on the directory's inode would refuse the next run.
+
+The setup of `run` and `resume` still writes by path after a verification, and so do the reports of a sweep. Systems other than Linux pin nothing.
+
+A backup that is copied over the files of a running run keeps both inodes, and counts as an edit of
 those files. So does one that is copied into the emptied directory of one of several hosts, while that host is suspended.
 
 **Test.** `replaced_directory` of `slotsim-results`, whose three tests of a second run failed without the fix, and
@@ -52,5 +66,5 @@ those files. So does one that is copied into the emptied directory of one of sev
 is a race, and passed once without the third. `run_on_one_machine_writes_no_file_to_its_emptied_directory` of `slotsim-agent` failed without that,
 and so did `moved_directory::suspended_host_changes_no_file_of_the_directory_that_takes_its_path`.
 
-**Cost.** Two `stat` calls for each verification, and up to three more components in each path, which were not timed. A node's `stderr.log` names files
+**Cost.** Two `stat` calls for each verification, up to six more system calls for each pinned write, and up to three more components in each path, which were not timed. A node's `stderr.log` names files
 through the working directory, and the agent makes those paths absolute in its own messages. A waiting host keeps the file system of its directory busy, so `umount` fails.

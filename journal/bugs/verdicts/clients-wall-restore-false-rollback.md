@@ -24,9 +24,22 @@ With five hosts, a script copied a store, killed its host 15 ms after the next f
 **Rejected for that.** Counting every store as lost after a kill would exceed the third at each restart of a large host. Inode numbers and change times cannot tell an old
 copy from a complete one, and do not show a restored block device. A version in each message would not follow a signature through a relay.
 
-**What remains.** The wait ends after 200 ms, and later flushes do not wait until that record arrives. Waiting longer would stop the signatures of a host that has a quorum
-and no reachable peer, or whose agent is stopped. A copy that lacks only such flushes passes as intact, as it does on one machine, which has no other host. A record is not
-synced before its answer, so a power loss of every other host can erase it.
+**What remains.** The wait ends after 200 ms, and later flushes do not wait until that record arrives. A copy that lacks only such flushes passes as intact. A record is not
+synced before its answer, so a power loss of every other host can erase it. On one machine, `flush-positions/` records each flush before its signature, so only a restore that includes that
+directory can pass.
+
+| Attempt | Result |
+|---|---|
+| Wait without a timeout | It was built, and it breaks the promise of progress. Two of five agents, with three of seven validators, were stopped for 6 s. All nodes ran and were connected, yet 12 of 36 slots were empty. With the timeout all 36 were proven. Each figure is from one run. |
+| On one machine, wait for a record in the agent's log | It was built, and its cost was below the noise of a loaded machine: a median `time_to_save_p50_ms` of 87 to 113 ms against 79 to 127 ms, in 3 runs each with 100 validators on 3 cores. It was not kept. That log is in the same directory as `flush-positions/`, so it shows only a restore that selects the one without the other, and every flush would depend on the agent. The coordinator's files are in that directory too. |
+| A late record | It exists. The agent repeats its request until a host answers, and the coordinator receives the versions with the events. It does not help if the host is killed first. |
+| Count the store of a host that was silent as lost | A power cut is the same silence, so it would exceed the third at each restart of a large host. |
+
+Two cases have no fix, by [the argument for restores of most voters](../../decisions/restores-of-most-voters.md#what-nobody-can-detect). One is the restore of a whole run directory on one machine.
+The other is a host that has a quorum and reaches nobody, and so must sign. In both, every remaining byte equals that after a power cut at the time of the copy.
+That argument does not cover a stopped agent, whose nodes' signatures reach other nodes. Those could report when they last heard from each node. That needs a new protocol, and was not built.
+
+`copy_that_lacks_a_flush_which_no_host_has_answered_counts_as_lost` and `copy_that_is_restored_with_all_of_its_records_counts_as_lost` of `slotsim-agent` are expected to fail.
 
 **Cost.** The first fix reads one small file for each node and batch, ten times a second. The second adds a round trip to each flush. It was measured with 5 hosts and
 10 validators on 3 cores of a loaded machine, over loopback, in 3 runs of 30 slots of 500 ms each way. The median `time_to_save_p50_ms` was 26.6 to 28.9 ms with the fix, and 25.9 and 27.2 ms

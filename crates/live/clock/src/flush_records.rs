@@ -28,6 +28,9 @@ pub struct FlushRecordTable {
 }
 
 impl FlushRecordTable {
+    /// How long a flush waits. A host that is silent for longer disturbs the run in any case.
+    pub const RECORD_TIMEOUT: Duration = Duration::from_millis(200);
+
     pub fn create() -> io::Result<FlushRecordTable> {
         FlushRecordTable::map_file(memfd_create("slotsim-flush-records", MFdFlags::MFD_CLOEXEC)?.into())
     }

@@ -372,12 +372,41 @@ mod tests {
             }
         });
         let table = start_record_threads(stores.clone(), senders).unwrap();
+        assert_copy_without_last_flush_is_lost(&stores, || {
+            assert!(table.wait_for_record(std::time::Duration::MAX));
+            *recorded_version.lock()
+        });
+    }
+
+    #[test]
+    #[should_panic(expected = "the copy passes as intact")]
+    fn copy_that_lacks_a_flush_which_no_host_has_answered_counts_as_lost() {
+        let (_root, stores) = create_stores();
+        let (recorded_version, stores) = (stores.read_versions()[&NODE], Arc::new(stores));
+        let table = start_record_threads(stores.clone(), [|_| anyhow::bail!("the host is silent")]).unwrap();
+        assert_copy_without_last_flush_is_lost(&stores, || {
+            table.wait_for_record(slotsim_clock::FlushRecordTable::RECORD_TIMEOUT);
+            recorded_version
+        });
+    }
+
+    /// On one machine every record is in the run directory, so a restore of that returns the record of the copy's time too.
+    #[test]
+    #[should_panic(expected = "the copy passes as intact")]
+    fn copy_that_is_restored_with_all_of_its_records_counts_as_lost() {
+        let (_root, stores) = create_stores();
+        let restored_record = stores.read_versions()[&NODE];
+        assert_copy_without_last_flush_is_lost(&stores, || restored_record);
+    }
+
+    /// Copies the store and its flush position, flushes, and restores the copy. `finish_flush` returns once the node would
+    /// sign, with the version that is recorded by then.
+    fn assert_copy_without_last_flush_is_lost(stores: &HostedStores, finish_flush: impl FnOnce() -> StoreVersion) {
         let directories = [stores.get_directory(NODE), stores.layout.get_flush_position_directory()];
         let paths = directories.iter().flat_map(|it| fs::read_dir(it).unwrap()).map(|entry| entry.unwrap().path());
         let backup = Vec::from_iter(paths.filter(|path| path.is_file()).map(|path| (fs::read(&path).unwrap(), path)));
-        flush_write(&stores, GENERATION);
-        assert!(table.wait_for_record(std::time::Duration::MAX));
-        let recorded_version = *recorded_version.lock();
+        flush_write(stores, GENERATION);
+        let recorded_version = finish_flush();
         let flushed_version = stores.read_store(NODE).unwrap().unwrap().0.version;
 
         for directory in &directories {

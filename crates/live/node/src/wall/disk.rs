@@ -4,10 +4,6 @@ use slotsim_clock::FlushRecordTable;
 use slotsim_store::{Store, StoreError};
 use slotsim_types::{Backend, BackgroundJob, BackgroundResult, Read, ReadPurpose, ReadResult};
 use std::sync::Arc;
-use std::time::Duration;
-
-/// A host that is silent for longer disturbs the run in any case.
-const RECORD_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub enum Completion {
     Flushed { flush_count: usize },
@@ -24,7 +20,7 @@ pub fn create_flush_task(store: &Store, flush_count: usize, record_table: Option
     Box::new(move || {
         flusher.flush()?;
         if let Some(table) = record_table {
-            table.wait_for_record(RECORD_TIMEOUT);
+            table.wait_for_record(FlushRecordTable::RECORD_TIMEOUT);
         }
         Ok(Completion::Flushed { flush_count })
     })
@@ -69,6 +65,7 @@ mod tests {
     use crate::clock::Clock;
     use crate::test_support::{create_arguments, create_process};
     use slotsim_types::{SafetyState, Write};
+    use std::time::Duration;
 
     #[test]
     fn flush_task_requests_a_record_of_its_position() {
