@@ -7,11 +7,15 @@ use std::process::{Output, Stdio};
 use nix::sys::signal::Signal;
 use slotsim_node::PortReservation;
 
-use crate::cluster::{Workspace, assert_output, get_text, has_threads, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, get_text, has_threads, wait_until};
 use crate::host_membership::{SLOT_COUNT, create_options, interrupt_run, wait_for_hosts};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 use crate::resume::read_json;
 use crate::store_damage::OPTIONS;
+
+/// A prelude of a launcher that starts its hosts once the file `start-late-hosts` exists, as after a slow login.
+const DELAYED_START: &str =
+    "[ $i -lt 3 ] || exit; until [ -e start-late-hosts ]; do [ -e small.toml ] || exit; sleep 0.05; done";
 
 /// Sends `signal` to a `resume` that waits for its hosts.
 fn signal_waiting_resume(workspace: &Workspace, options: &str, signal: Signal) -> Output {
@@ -124,6 +128,23 @@ fn are_hosts_listening(addresses: &[String]) -> bool {
     addresses.iter().all(|address| TcpStream::connect(address).is_ok())
 }
 
+fn are_ports_closed(addresses: &[String]) -> bool {
+    addresses.iter().all(|address| TcpStream::connect(address).is_err())
+}
+
+/// Asserts that the command of `spawn_resume` checks more slots, and then interrupts it. Returns its output.
+fn assert_slots_are_checked(workspace: &Workspace, spawn_resume: impl FnOnce() -> Process) -> String {
+    let row_count = workspace.open_run().read_rows().unwrap().len();
+    let resume = spawn_resume();
+    let has_checked_slots = || workspace.open_run().read_rows().is_ok_and(|rows| rows.len() > row_count + 5);
+    wait_until("`resume` has ended or checked slots", || !has_threads(resume.get_pid()) || has_checked_slots());
+    resume.send_signal(Signal::SIGINT);
+    let output = resume.wait_for_output();
+    assert!(has_checked_slots(), "`resume` has ended early: {}", get_text(&output));
+    assert_output(&output, 3, "slotsim resume out");
+    get_text(&output)
+}
+
 #[test]
 fn damaged_backup_replaces_no_start_file() {
     let (workspace, (options, _ports)) = (Workspace::new(3, ""), create_host_options());
@@ -145,8 +166,18 @@ fn damaged_backup_replaces_no_start_file() {
 #[test]
 #[ignore = "needs many processes"]
 fn hosts_that_the_user_starts_after_a_killed_resume_keep_running() {
+    assert_resume_keeps_manual_hosts("");
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn hosts_that_the_user_starts_after_a_killed_resume_with_another_directory_keep_running() {
+    assert_resume_keeps_manual_hosts("--host-directory wrong");
+}
+
+fn assert_resume_keeps_manual_hosts(killed_options: &str) {
     let (workspace, _ports) = create_stopped_run();
-    kill_launching_resume(&workspace, "", "exit");
+    kill_launching_resume(&workspace, killed_options, "exit");
     let (_hosts, addresses) = ([0, 1, 2].map(|index| spawn_host(&workspace, index)), read_host_addresses(&workspace));
     wait_until("the hosts listen", || are_hosts_listening(&addresses));
     let (generation, resume) = (workspace.read_generation(), workspace.spawn("resume out --no-launcher"));
@@ -156,6 +187,88 @@ fn hosts_that_the_user_starts_after_a_killed_resume_keep_running() {
     });
     wait_for_hosts(&workspace, &[0, 1, 2]);
     interrupt_run(&workspace, resume);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn hosts_of_a_killed_resume_with_another_directory_are_not_used() {
+    let (workspace, _ports) = create_stopped_run();
+    // The hosts start after the kill, because a coordinator would refuse their data.
+    kill_launching_resume(&workspace, "--host-directory wrong", DELAYED_START);
+    fs::write(workspace.get_path("start-late-hosts"), "").unwrap();
+    let addresses = read_host_addresses(&workspace);
+    wait_until("the hosts listen", || are_hosts_listening(&addresses));
+    let read_coordinator_id = || read_json(&workspace, "out/plan.json")["coordinator_id"].take();
+    // The first command takes back the killed one before it is refused.
+    assert_output(&workspace.execute("resume out --no-launcher --lost-hosts 5"), 2, "--lost-hosts names host 5");
+    wait_until("the hosts of the killed command have exited", || are_ports_closed(&addresses));
+    let (previous_id, generation) = (read_coordinator_id(), workspace.read_generation());
+    let resume = workspace.spawn("resume out --no-launcher");
+    wait_until("`resume` has written its plan", || read_coordinator_id() != previous_id);
+    let _hosts = [0, 1, 2].map(|index| spawn_host(&workspace, index));
+    wait_until("a generation has started", || workspace.read_generation() > generation);
+    wait_for_hosts(&workspace, &[0, 1, 2]);
+    interrupt_run(&workspace, resume);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn hosts_of_a_killed_resume_with_the_same_options_are_used() {
+    let (workspace, _ports) = create_stopped_run();
+    kill_launching_resume(&workspace, "", DELAYED_START);
+    fs::write(workspace.get_path("start-late-hosts"), "").unwrap();
+    let addresses = read_host_addresses(&workspace);
+    wait_until("the hosts listen", || are_hosts_listening(&addresses));
+    assert_slots_are_checked(&workspace, || workspace.spawn("resume out --no-launcher"));
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn late_hosts_that_share_a_process_are_released_together() {
+    let (workspace, _ports) = create_stopped_run();
+    kill_launching_resume(&workspace, "--hosts 127.0.0.2", DELAYED_START);
+    let addresses = read_host_addresses(&workspace);
+    assert_output(&workspace.execute("resume out --lost-hosts 5"), 2, "--lost-hosts names host 5");
+    fs::write(workspace.get_path("start-late-hosts"), "").unwrap();
+    wait_until("the late hosts listen", || are_hosts_listening(&addresses));
+    assert_slots_are_checked(&workspace, || workspace.spawn("resume out"));
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn late_hosts_that_start_during_the_next_resume_do_not_fail_it() {
+    let (workspace, _ports) = create_stopped_run();
+    kill_launching_resume(&workspace, "--hosts 127.0.0.2", DELAYED_START);
+    // The hosts of the next command start once the late ones have exited.
+    let wait_for_exit = "for n in $(seq 400); do grep -q 'host 0' launcher-0.log && break; sleep 0.05; done";
+    write_launcher(&workspace, &format!("[ $i -lt 3 ] || exit; touch start-late-hosts; {wait_for_exit}"));
+    let text = assert_slots_are_checked(&workspace, || workspace.spawn("resume out"));
+    assert!(!text.contains("cannot start"), "{text}");
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn late_host_at_an_unused_address_is_released_while_resume_waits() {
+    let (workspace, _ports) = create_stopped_run();
+    kill_launching_resume(
+        &workspace,
+        "--hosts 127.0.0.6,127.0.0.7,127.0.0.8",
+        &format!("[ $i != 0 ] || exit; {DELAYED_START}"),
+    );
+    let addresses = read_host_addresses(&workspace);
+    fs::copy(workspace.get_path("out/bundle.json"), workspace.get_path("late.json")).unwrap();
+    let _manual_host = workspace.spawn("host late.json --index 0 --directory manual");
+    wait_until("the user's host listens", || are_hosts_listening(&addresses[..1]));
+    let resume = workspace.spawn("resume out --no-launcher --hosts 127.0.0.2,127.0.0.3,127.0.0.4");
+    fs::write(workspace.get_path("start-late-hosts"), "").unwrap();
+    let is_released = |index| {
+        let output = fs::read_to_string(workspace.get_path(&format!("launcher-{index}.log")));
+        output.is_ok_and(|text| text.contains("already ended"))
+    };
+    wait_until("the launched hosts are released", || is_released(1) && is_released(2));
+    resume.send_signal(Signal::SIGINT);
+    resume.wait_for_output();
+    assert!(are_hosts_listening(&addresses[..1]), "the user's host has exited");
 }
 
 #[test]
@@ -174,7 +287,6 @@ fn joining_process_of_a_killed_resume_does_not_join_the_next_one() {
 
 #[test]
 #[ignore = "needs many processes"]
-#[should_panic(expected = "a late host has a port of a node")]
 fn late_hosts_of_a_killed_resume_do_not_fail_the_next_one() {
     let (workspace, _ports) = create_stopped_run();
     kill_launching_resume(&workspace, "--hosts 127.0.0.2", "exit");
@@ -184,12 +296,6 @@ fn late_hosts_of_a_killed_resume_do_not_fail_the_next_one() {
     // It is the process that the killed command starts after a slow login.
     let _late_host = workspace.spawn("host late.json --index 2 --directory late");
     wait_until("the late host listens", || are_hosts_listening(&addresses[2..]));
-    let row_count = workspace.open_run().read_rows().unwrap().len();
-    let resume = workspace.spawn("resume out");
-    wait_until("`resume` has ended or checked slots", || {
-        !has_threads(resume.get_pid()) || workspace.open_run().read_rows().is_ok_and(|it| it.len() > row_count + 5)
-    });
-    resume.send_signal(Signal::SIGINT);
-    let text = get_text(&resume.wait_for_output());
+    let text = assert_slots_are_checked(&workspace, || workspace.spawn("resume out"));
     assert!(!text.contains("Address already in use"), "a late host has a port of a node: {text}");
 }

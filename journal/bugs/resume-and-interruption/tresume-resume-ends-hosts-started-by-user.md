@@ -9,6 +9,6 @@ Found by an independent test of `resume`, by a model.
 **Fix.** The backup records the hosts' addresses. The restore releases no host if the killed command has kept them, or if the current command
 has `--no-launcher` with `--hosts` or `--first-port`. A command with a launcher still releases the hosts at its own addresses.
 
-**Cost.** Under `--no-launcher` with other addresses, the hosts of the killed command stay until `--linger`.
+**Cost.** It caused [a regression](tlast-no-launcher-adopts-mistyped-hosts.md), which is fixed.
 
 **Test.** `hosts_that_the_user_starts_after_a_killed_resume_keep_running`, which failed with the program from before the fix.

@@ -125,6 +125,9 @@ pub struct HostStatus {
     pub build_id: Option<slotsim_types::Digest>,
     pub plan_version: PlanVersion,
     pub is_admitted: bool,
+    /// Whether the launcher of a coordinator has started this process, and not the user.
+    #[serde(default)]
+    pub is_launched: bool,
     /// The number and the coordinator of the last generation that has started with this process.
     #[serde(default)]
     pub generation: Option<(u64, ProcessId)>,

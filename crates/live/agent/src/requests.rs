@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use slotsim_channel::Client;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_replication::Transport;
@@ -20,6 +20,21 @@ pub fn call_hosts<T: Send>(cluster: &ClusterSettings, call: impl Fn(Client) -> T
 
 pub fn request_status(client: &mut Client) -> Result<HostStatus> {
     client.send_request(&Request::Status { update: None }).map(|Json(status)| status)
+}
+
+/// Returns the status of each host that has been in a generation. Fails if there is none, and a host of another release runs.
+pub fn list_admitted_hosts(cluster: &ClusterSettings) -> Result<Vec<HostStatus>> {
+    let responses =
+        call_hosts(cluster, |mut client| request_status(&mut client).map_err(|error| client.has_other_version(&error)));
+    let other_host = responses.iter().position(|response| matches!(response, Err(true)));
+    let hosts = Vec::from_iter(responses.into_iter().flatten().filter(|status| status.is_admitted));
+    if let Some(index) = other_host.filter(|_| hosts.is_empty()) {
+        bail!(
+            "host {index} ({}) runs another release of slotsim; use its binary, or stop the run's hosts first",
+            cluster.list_host_addresses()[index].ip()
+        );
+    }
+    Ok(hosts)
 }
 
 /// Returns the transport that carries a supervisor's messages to the hosts.

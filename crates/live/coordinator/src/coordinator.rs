@@ -36,6 +36,7 @@ use crate::options::{Notification, RunOptions, StartError};
 use crate::recovery::Recovery;
 use crate::remote::{ClusterClient, Launch};
 use crate::shared_plan::SharedPlan;
+use crate::stale_hosts::remove_stale_host_record;
 use crate::start_files::StartFiles;
 use crate::supervision::{Monitor, Reaction, StallMonitor, WallMonitor};
 use crate::unstamped_run::RecordedRun;
@@ -298,6 +299,7 @@ impl Coordinator<'_> {
         if !has_started && self.cluster_client.is_some() {
             return Ok(false);
         }
+        remove_stale_host_record(&self.layout)?;
         let (plan, config) = (shared_plan.get_copy(), &self.genesis.config);
         lower_thread_priority(plan.clock);
         // An earlier coordinator has then checked the last slot, and was lost during the final check.

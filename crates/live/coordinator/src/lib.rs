@@ -28,6 +28,7 @@ mod resume;
 mod run;
 mod shard_audit;
 mod shared_plan;
+mod stale_hosts;
 mod start_files;
 mod start_messages;
 mod supervision;

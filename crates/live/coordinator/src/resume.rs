@@ -33,6 +33,7 @@ use crate::remote::{
 };
 use crate::replay::resume_recorder;
 use crate::run::{PreparedRun, check_local_host};
+use crate::stale_hosts::StaleHostReleaser;
 use crate::start_files::StartFiles;
 use crate::supervision::ExitTimer;
 
@@ -242,6 +243,10 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         let has_running_hosts = hosts.iter().any(|host| host.genesis_monotonic_time.is_some() || !has_launcher)
             && !hosts.iter().any(|host| host.is_exiting);
         let recorder = self.read_recording()?;
+        let start_releaser = |layout: &Layout, cluster: &_| {
+            StaleHostReleaser::start(layout, cluster, has_launcher).map_err(StartError::from)
+        };
+        let mut _releaser = None;
         let launcher = if has_running_hosts {
             crate::remote::check_builds(&self.plan, &hosts).map_err(StartError::from)?;
             if changes.hosts.is_some() || changes.first_port.is_some() {
@@ -257,9 +262,13 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
             launcher.ok().flatten().map(|launcher| Launch { launcher, assignment: None })
         } else {
             let launcher = launcher.map_err(StartError::from)?;
-            release_hosts(&bundle.cluster, |host| host.is_admitted || host.is_stop_requested || has_launcher)?;
             start_files.write_backup(&self.layout)?;
+            // The process of a waiting host exits only after the other hosts that it has started.
+            let early_releaser = has_launcher.then(|| start_releaser(&self.layout, &bundle.cluster)).transpose()?;
+            release_hosts(&bundle.cluster, |host| host.is_admitted || host.is_stop_requested || has_launcher)?;
+            drop(early_releaser);
             let assignment = Some(self.prepare_launch(&mut bundle, changes, launcher.as_ref())?);
+            _releaser = Some(start_releaser(&self.layout, &bundle.cluster)?);
             launcher.map(|launcher| Launch { launcher, assignment })
         };
         // The previous coordinator may have been lost during the final check.

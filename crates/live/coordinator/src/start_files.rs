@@ -16,6 +16,7 @@ use slotsim_supervisor::GenerationId;
 
 use crate::options::DeploymentChanges;
 use crate::remote::{Launcher, is_extracted, list_admitted_hosts, release_hosts};
+use crate::stale_hosts::record_stale_hosts;
 use crate::takeover::add_joined_hosts;
 
 /// It exists from the first change of a start file until the admission or the restore.
@@ -80,6 +81,10 @@ impl StartFiles {
         .with_context(|| format!("cannot write {}", path.display()))
     }
 
+    pub fn has_backup(layout: &Layout) -> bool {
+        layout.get_root().join(BACKUP_FILE).exists()
+    }
+
     pub fn remove_backup(layout: &Layout) -> Result<()> {
         remove_file(&layout.get_root().join(BACKUP_FILE))
     }
@@ -98,7 +103,6 @@ impl StartFiles {
             let copies = list_paths(layout).into_iter().zip(&mut files.copies);
             copies.filter(|(path, _)| *path == layout.get_launcher_path()).for_each(|it| *it.1 = FileCopy::Foreign);
         }
-        let mut launched_cluster = None;
         if layout.get_bundle_path().exists() && Plan::read(layout)?.generation == files.generation {
             let cluster = Bundle::read_file(&layout.get_bundle_path())?.cluster;
             // The hosts can learn of the admission first, and only the current files have their addresses.
@@ -108,12 +112,24 @@ impl StartFiles {
             // The user may have started hosts from the current bundle, whose addresses stay or are given again by `changes`.
             let are_addresses_kept = cluster.list_host_addresses().starts_with(&files.host_addresses)
                 || changes.launcher == Some(None) && (changes.hosts.is_some() || changes.first_port.is_some());
-            let has_launcher = read_json::<Launcher>(&layout.get_launcher_path())?.is_some();
-            launched_cluster = (has_launcher && !are_addresses_kept).then_some(cluster);
+            if let Some(launcher) = read_json::<Launcher>(&layout.get_launcher_path())? {
+                record_stale_hosts(layout, &cluster)?;
+                let is_directory_kept = files.parse_launcher().map(Launcher::resolve_host_directory)
+                    == Some(launcher.resolve_host_directory());
+                // The hosts that the killed process has launched may have ports that the restored files assign to others,
+                // or a directory without the run's data.
+                if !are_addresses_kept || !is_directory_kept {
+                    release_hosts(&cluster, |host| !host.is_admitted && (host.is_launched || !are_addresses_kept))?;
+                }
+            }
         }
-        // The hosts that the killed process has launched may have ports that the restored files assign to others.
-        launched_cluster.iter().try_for_each(|cluster| release_hosts(cluster, |host| !host.is_admitted))?;
         files.restore_files(layout)
+    }
+
+    /// Returns `None` unless the copy of `launcher.json` has a launcher.
+    fn parse_launcher(&self) -> Option<Launcher> {
+        let [_, FileCopy::Present { hex_bytes, .. }, ..] = &self.copies else { return None };
+        serde_json::from_slice(&hex::decode(hex_bytes).ok()?).ok()
     }
 
     /// Restores the files, unless the hosts' data was accepted, after which they may have started nodes. The bundle keeps the
@@ -164,7 +180,7 @@ fn restore_copy(path: &Path, copy: &FileCopy) -> Result<()> {
     }
 }
 
-fn remove_file(path: &Path) -> Result<()> {
+pub fn remove_file(path: &Path) -> Result<()> {
     if path.exists() {
         fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
     }

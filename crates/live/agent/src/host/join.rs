@@ -18,7 +18,7 @@ use slotsim_supervisor::{HostIndex, JoinedHost};
 use super::exclusion::find_exclusion;
 use crate::data_service::bind_listener;
 use crate::messages::{JoinRequest, JoinResponse, Json, Request};
-use crate::requests::{call_hosts, request_status};
+use crate::requests::call_hosts;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const WAITING_NOTICE_DELAY: Duration = Duration::from_secs(10);
@@ -78,11 +78,6 @@ pub fn send_join_requests(
     }
     members.retain(|host| !answering_hosts.contains(host) && !lost_hosts.contains(host));
     Ok((answering_address, lost_hosts, members))
-}
-
-/// Returns whether a host answers that has been in a generation.
-pub fn has_admitted_host(cluster: &ClusterSettings) -> bool {
-    call_hosts(cluster, |mut client| request_status(&mut client)).into_iter().flatten().any(|status| status.is_admitted)
 }
 
 /// Returns the latest host that has joined from `machine`, has its data in `parent_directory` and does not run. An earlier

@@ -1,5 +1,6 @@
 //! One of several hosts: the host agent, with the service that connects it to the rest of the run.
 
+use std::fmt;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::Child;
@@ -28,7 +29,7 @@ use super::agent::AgentEvent;
 use super::directory::{check_directory_owner, has_other_run, lock_directory, remove_other_run};
 use super::exclusion::{Exclusion, watch_exclusion};
 use super::flush_records::start_flush_records;
-use super::join::{JoinAddress, has_admitted_host, join_run, send_join_requests};
+use super::join::{JoinAddress, join_run, send_join_requests};
 use super::join_record::{read_join_records, write_join_record};
 use super::migration::read_latest_proofs;
 use super::position_reports::start_position_reports;
@@ -37,11 +38,21 @@ use super::working_directory::WorkingDirectory;
 use crate::data_service::{DataService, bind_listener};
 use crate::host_part::remove_checkpoints;
 use crate::messages::HostReport;
-use crate::requests::{report_failure, request_status};
+use crate::requests::{list_admitted_hosts, report_failure, request_status};
 use slotsim_types::ProtocolTime;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const WAITING_NOTICE_DELAY: Duration = Duration::from_secs(10);
+
+/// The error of a launched host whose bundle has other addresses than the coordinator's plan.
+#[derive(Debug)]
+struct SupersededLaunch;
+
+impl fmt::Display for SupersededLaunch {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("`slotsim resume` has changed the hosts' addresses since the launch of this process")
+    }
+}
 
 pub enum HostRole {
     /// The index of a host, or the position of this machine if a launcher has passed the bundle.
@@ -66,7 +77,7 @@ pub fn run_cluster_host(
     let is_known =
         matches!(role, HostRole::Index(index) if !tasks.is_empty() || cluster.get_host_address(index).is_some());
     // A host of a generation knows the joined hosts, and after a restore those may differ from the records.
-    if !is_known && !has_admitted_host(cluster) {
+    if !is_known && list_admitted_hosts(cluster)?.is_empty() {
         read_join_records(parent_directory, cluster, chain_id)?;
     }
     let (host_index, listener) = match role {
@@ -92,7 +103,11 @@ pub fn run_cluster_host(
             }
             Some(MachineTask::Run(hosts)) => {
                 let Some((&first, others)) = hosts.split_first() else { return Ok(()) };
+                // With a task at the position of its index, a child counts as launched too.
+                let max_index = others.iter().copied().max().unwrap_or_default();
+                bundle.tasks = (0..=max_index).map(|index| MachineTask::Run(vec![index])).collect();
                 children = others.iter().map(|&it| spawn_host(&bundle, it, parent_directory)).collect::<Result<_>>()?;
+                bundle.tasks.clear();
                 (first, None)
             }
         },
@@ -109,15 +124,15 @@ pub fn run_cluster_host(
     let mut has_listened = false;
     open_host_directory(parent_directory, host_index)
         .and_then(|directory| {
-            run_host(&bundle, (host_index, listener), &directory, linger_time, &mut has_listened)
+            run_host(&bundle, (host_index, listener, !tasks.is_empty()), &directory, linger_time, &mut has_listened)
                 .map_err(|error| directory.layout.expand_error(error))
         })
         .inspect_err(|error| {
             if !has_listened && request_status(&mut bundle.cluster.create_client(host_index)).is_ok() {
                 // Another process is this host, as after the launch by a killed `resume`. The children may be the other hosts.
                 children.iter_mut().for_each(|child| _ = child.wait());
-            } else if !error.is::<Exclusion>() {
-                // The index of an excluded host may belong to another one.
+            } else if !error.is::<Exclusion>() && !error.is::<SupersededLaunch>() {
+                // After these errors, the index may belong to another process.
                 report_failure(&bundle.cluster, host_index, error);
             }
         })
@@ -184,7 +199,7 @@ fn list_node_ports(bundle: &Bundle, plan: &Plan, host_index: usize) -> Vec<Socke
 
 fn run_host(
     bundle: &Arc<Bundle>,
-    (host_index, listener): (usize, Option<TcpListener>),
+    (host_index, listener, is_launched): (usize, Option<TcpListener>, bool),
     directory: &Arc<WorkingDirectory>,
     linger_time: Duration,
     has_listened: &mut bool,
@@ -208,7 +223,7 @@ fn run_host(
     let service = DataService::start(
         (cluster, listener.context("if this machine was not in --hosts, pass the current machines as --hosts")?),
         run,
-        (host_index, host.state.process_id),
+        (host_index, host.state.process_id, is_launched),
         host.plan.clone(),
         report.clone(),
         host.get_mesh(),
@@ -227,8 +242,10 @@ fn run_host(
         return Ok(());
     }
     cluster.learn_hosts(&plan.joined_hosts);
+    let are_addresses_current = plan.host_addresses.is_empty() || plan.host_addresses == cluster.host_addresses;
+    ensure!(are_addresses_current || !is_launched, SupersededLaunch);
     ensure!(
-        (plan.host_addresses.is_empty() || plan.host_addresses == cluster.host_addresses)
+        are_addresses_current
             && plan.joined_hosts.iter().zip(cluster.list_joined_hosts()).all(|(it, known)| it.address == known.address),
         "`slotsim resume` has changed the hosts' addresses; copy bundle.json from the run directory again"
     );

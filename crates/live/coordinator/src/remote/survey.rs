@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use slotsim_agent::messages::{HostStatus, Json, Request};
 use slotsim_agent::requests::{call_hosts, request_status};
 use slotsim_clock::ClockMode;
@@ -15,21 +15,6 @@ use slotsim_supervisor::ProcessId;
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Returns the status of each host that has been in a generation. Fails if there is none, and a host of another release runs.
-pub fn list_admitted_hosts(cluster: &ClusterSettings) -> Result<Vec<HostStatus>> {
-    let responses =
-        call_hosts(cluster, |mut client| request_status(&mut client).map_err(|error| client.has_other_version(&error)));
-    let other_host = responses.iter().position(|response| matches!(response, Err(true)));
-    let hosts = Vec::from_iter(responses.into_iter().flatten().filter(|status| status.is_admitted));
-    if let Some(index) = other_host.filter(|_| hosts.is_empty()) {
-        bail!(
-            "host {index} ({}) runs another release of slotsim; use its binary, or stop the run's hosts first",
-            cluster.list_host_addresses()[index].ip()
-        );
-    }
-    Ok(hosts)
-}
 
 /// Fails if this process could share no checkpoint with the running `hosts`.
 pub fn check_builds(plan: &Plan, hosts: &[HostStatus]) -> Result<()> {
@@ -105,7 +90,12 @@ mod tests {
     use std::net::{SocketAddr, TcpListener, TcpStream};
     use std::thread;
 
+    use slotsim_agent::host::{HostRole, run_cluster_host};
+    use slotsim_agent::requests::list_admitted_hosts;
     use slotsim_channel::{ServiceKey, serve_requests};
+    use slotsim_control::bundle::Bundle;
+    use slotsim_control::layout::Layout;
+    use slotsim_control::setup::{create_genesis, create_unkeyed_config, parse_scenario};
 
     use super::*;
 
@@ -140,5 +130,22 @@ mod tests {
         let error = count_hosts(start_earlier_service(key)).unwrap_err();
         assert!(error.to_string().contains("host 0 (127.0.0.1) runs another release"), "{error}");
         assert_eq!(count_hosts(start_earlier_service(other_key)).unwrap(), 0);
+    }
+
+    #[test]
+    fn join_beside_a_host_of_another_release_names_the_cause() {
+        let (key, directory) = (ServiceKey::generate().unwrap(), tempfile::tempdir().unwrap());
+        let (address, layout) = (start_earlier_service(key), Layout::new(directory.path()).unwrap());
+        let scenario = parse_scenario("slots = 1").unwrap();
+        let node_address = slotsim_node::NodeAddress { peer: address, api: address };
+        let node_addresses = vec![node_address; create_unkeyed_config(&scenario).get_node_count()];
+        let (genesis, secrets) = create_genesis(&scenario, node_addresses).unwrap();
+        let cluster = ClusterSettings::new(key, address, vec![address]);
+        let plan = Plan { hosts: vec!["127.0.0.1".into()], ..Plan::default() };
+        let (manifest, data_files, tasks) = Default::default();
+        Bundle { cluster, plan, genesis, secrets, manifest, data_files, tasks }.write_file(&layout).unwrap();
+        let role = HostRole::Join { address: None };
+        let error = run_cluster_host(&layout.get_bundle_path(), role, directory.path(), Duration::ZERO).unwrap_err();
+        assert!(error.to_string().contains("host 0 (127.0.0.1) runs another release"), "{error}");
     }
 }
