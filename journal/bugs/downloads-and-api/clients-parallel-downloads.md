@@ -36,3 +36,12 @@ show queued retrievals. The node's `payload_unavailable`, and a timeout at a nod
 On the default links a node retrieves four payloads of 2 MB at a time instead of 32. With 16 validators and 2 builders, 100 simultaneous fetches
 of 2 MB from one validator took 7.2, 7.3 and 8.4 s of the run's clock. On 0.4.0 they took 10.7, 8.1 and 4.8 s. Each version had one run of three rounds,
 on a loaded machine. The cost at 1,000 validators was not measured.
+
+## A short body in the finder's script
+
+The script once got a body shorter than its `Content-Length`. That is no bug of the downloads: on a loaded machine the script notices the end of the run too late.
+A node that stops gives its responses 2 s, and then exits. [The manual](../../../docs/reference/api.md#downloads) now says so.
+
+The script passed 12 of 14 times on three shared cores, at load averages of 50 to 340. Twice a connection closed before the head of a response.
+A variant that keeps downloading until the run ends got short bodies in 5 of 5 runs, all within seconds of that end. In the two runs that checked it, the node's process
+had exited before each short body and each closed connection. Two runs that were far from their end served 18,774 downloads without an error.

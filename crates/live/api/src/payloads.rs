@@ -8,7 +8,7 @@ use crate::{
     records::create_not_ready_error,
     retrieval::{create_timeout_error, run_retrieval},
     spill::PART_BYTES,
-    timeout::wait_while_progressing,
+    timeout::{Expiry, wait_while_progressing},
 };
 use axum::{
     body::Body,
@@ -96,11 +96,22 @@ async fn wait_for_result(
             RetrievalState::Ended(result) => return result.clone(),
             state => matches!(state, RetrievalState::Queued),
         };
-        // The successes of other retrievals are progress only for one that is queued behind them.
-        let is_resettable = is_queued && queue_timeout == QueueTimeout::ResetOnProgress;
-        let get_progress = || if is_resettable { shared.payloads.success_count.load(Ordering::Relaxed) } else { 0 };
+        let get_progress = || match (is_queued, queue_timeout) {
+            (true, QueueTimeout::Fixed) => 0,
+            // The successes of other retrievals are progress only for one that is queued behind them.
+            (true, QueueTimeout::ResetOnProgress) => shared.payloads.success_count.load(Ordering::Relaxed),
+            // A recovery may have replaced the validators, after which the run's clock catches up at full speed.
+            (false, _) => (shared.options.get_latest_generation)(),
+        };
         match wait_while_progressing(state.changed(), timeout, &shared.options.get_time, get_progress).await {
-            Some(Ok(())) => {}
+            Ok(Ok(())) => {}
+            Err(Expiry::ClockWait(duration)) => {
+                let message = format!(
+                    "the payload of slot {} is not retrieved, and the run's clock has not advanced for {duration:?}",
+                    id.slot
+                );
+                return Err(ApiError::new(ErrorCode::NotReady, message));
+            }
             _ if is_queued => {
                 let message =
                     format!("the payload of slot {} was queued behind other retrievals for {timeout:?}", id.slot);

@@ -54,6 +54,8 @@ struct ShardFetcher {
     /// The validators that the current faults leave up and reachable.
     sources: Bitmap,
     addresses: Arc<[SocketAddr]>,
+    /// The run's latest generation at the previous refresh.
+    generation: u64,
     started_at: Instant,
     refreshed_at: Instant,
 }
@@ -72,6 +74,7 @@ pub(crate) async fn run_shard_fetcher(shared: Arc<Shared>, mut jobs: mpsc::Unbou
         max_connection_count,
         sources: Bitmap::default(),
         addresses: Arc::default(),
+        generation: 0,
         started_at: Instant::now(),
         refreshed_at: Instant::now(),
     };
@@ -97,15 +100,28 @@ pub(crate) async fn run_shard_fetcher(shared: Arc<Shared>, mut jobs: mpsc::Unbou
 
 impl ShardFetcher {
     fn start_job(&mut self, job: ShardJob) {
-        let payload = job.payload;
         // The clients of an earlier job for this payload have left.
-        self.remove_job(&payload);
-        let (config, node) = (&self.shared.options.config, self.shared.options.node);
+        self.remove_job(&job.payload);
+        self.insert_job(job);
+        self.refresh_jobs();
+    }
+
+    fn insert_job(&mut self, job: ShardJob) {
+        let (config, node, payload) = (&self.shared.options.config, self.shared.options.node, job.payload);
         // All jobs ask the same validators first, so that their requests share connections.
         let validators = self.response_times.sort_validators(iter_shard_holders(config, node, 0));
         self.scheduler.start_collection(payload, validators.into_iter(), POLICY);
         self.jobs.insert(payload, RunningJob { job, blocked_since: None });
-        self.refresh_jobs();
+    }
+
+    /// Restarts every job in a new generation, so that the backoff from lost processes delays no request to the new ones.
+    fn restart_jobs_after_recovery(&mut self) {
+        let generation = (self.shared.options.get_latest_generation)();
+        if std::mem::replace(&mut self.generation, generation) != generation {
+            let payloads = Vec::from_iter(self.jobs.keys().copied());
+            let jobs = Vec::from_iter(payloads.iter().filter_map(|payload| self.remove_job(payload)));
+            jobs.into_iter().for_each(|job| self.insert_job(job));
+        }
     }
 
     fn remove_job(&mut self, payload: &PayloadId) -> Option<ShardJob> {
@@ -123,6 +139,7 @@ impl ShardFetcher {
     /// Reads the faults and the addresses again. Ends the jobs that have no client, or that faults have blocked for their
     /// timeout on either clock.
     fn refresh_jobs(&mut self) {
+        self.restart_jobs_after_recovery();
         let (options, now) = (&self.shared.options, Instant::now());
         let run_time = (options.get_time)();
         self.sources = (options.list_shard_sources)(run_time);

@@ -659,6 +659,59 @@ fn download_times_out_while_faults_leave_too_few_validators() {
     node.assert_download(client, &node.payload);
 }
 
+/// Returns a builder with saved slot 10, its run time in nanoseconds, and its latest generation.
+fn start_node_with_generation() -> (TestNode, Arc<AtomicI64>, Arc<AtomicU64>) {
+    let (time, generation) = (Arc::new(AtomicI64::new(0)), Arc::new(AtomicU64::new(0)));
+    let node = TestNode::start_with(BUILDER, |options| {
+        let (time, generation) = (time.clone(), generation.clone());
+        options.get_time = Box::new(move || ProtocolTime::from_nanos(time.load(Ordering::Relaxed)));
+        options.get_latest_generation = Box::new(move || generation.load(Ordering::Relaxed));
+    });
+    node.publish_status(true, 10);
+    node.validators.set_responses(node.payload.id, |_| MockResponse::Disconnect);
+    (node, time, generation)
+}
+
+#[test]
+fn retrieval_restarts_in_a_new_generation() {
+    let (node, _, generation) = start_node_with_generation();
+    let (encoded, (sender, requests)) = (node.backend.encode_payload(&node.payload).unwrap(), mpsc::channel());
+    // A collection asks a validator that has sent its shard only once.
+    node.validators.set_responses(node.payload.id, move |validator| match validator {
+        NodeId(0) if sender.send(()).is_ok() => MockResponse::Shard(encoded.get_shard(validator)),
+        _ => MockResponse::Disconnect,
+    });
+    let client = node.request_payload(&node.payload);
+    requests.recv_timeout(TIMEOUT).unwrap();
+    generation.store(1, Ordering::Relaxed);
+    requests.recv_timeout(TIMEOUT).expect("the retrieval has not restarted");
+    node.release_shards(&node.payload);
+    node.assert_download(client, &node.payload);
+}
+
+#[test]
+#[ignore = "waits for timeouts in real time"]
+fn download_outlasts_a_timeout_that_includes_a_recovery() {
+    let (node, time, generation) = start_node_with_generation();
+    let client = node.start_retrieval(&node.payload);
+    generation.store(1, Ordering::Relaxed);
+    time.store(10 * SECOND, Ordering::Relaxed);
+    std::thread::sleep(Duration::from_secs(12));
+    node.release_shards(&node.payload);
+    node.assert_download(client, &node.payload);
+}
+
+#[test]
+#[ignore = "waits for timeouts in real time"]
+fn download_gets_not_ready_while_the_run_clock_keeps_waiting() {
+    let (node, ..) = start_node_with_generation();
+    let client = node.start_retrieval(&node.payload);
+    client.get_ref().set_read_timeout(Some(2 * TIMEOUT)).unwrap();
+    let (status, body) = read_json(client);
+    assert_eq!((status, body["error"].as_str()), (503, Some("not_ready")));
+    assert!(body["message"].as_str().unwrap().ends_with("the run's clock has not advanced for 60s"), "{body}");
+}
+
 #[test]
 fn validator_serves_a_shard_of_its_log_only_to_its_own_chain_and_not_while_it_is_paused() {
     let mut holder = TestNode::start(NodeId(1));
