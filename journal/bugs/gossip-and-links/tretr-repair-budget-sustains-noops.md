@@ -28,5 +28,4 @@
 **Tests.** `repairs_for_validators_that_do_not_forward_leave_time_for_the_proof` has two seeds whose slots the program without the fix loses.
 `repairs_leave_time_for_a_proof_without_slack` has seed 105, and is expected to fail.
 
-**A cost of the halved budget.** An independent test, by a model, ran one dominant builder at 10 Mbit/s with 1 MB payloads and proofs and 1% loss. It proves 26 of 160 slots, and proved 80 with the whole budget.
-The gap vanishes at 12 Mbit/s, and 0.6.0 is worse than both. In 143 random scenarios the two budgets proved 1,745 and 1,747 slots. No further fix was tried.
+**A cost of the halved budget.** A slow builder [loses slots under packet loss](tfinal-halved-repair-budget-loses-slots.md).
