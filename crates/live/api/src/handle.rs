@@ -48,6 +48,14 @@ type CommitTransfers = dyn Fn(&[Transfer]) -> bool + Send + Sync;
 type IterTransfers = dyn Fn() -> Box<dyn Iterator<Item = Transfer>> + Send + Sync;
 type ReadTransfers = dyn Fn() -> Option<Arc<[Transfer]>> + Send + Sync;
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BarrierKind {
+    /// Clients can cause any number of these, so the host may delay one.
+    RateLimited,
+    /// A builder has at most one of these for its start, and one for each batch of transfers that it has committed.
+    Immediate,
+}
+
 /// What the server needs from its node.
 pub struct ApiOptions {
     pub config: Arc<Config>,
@@ -83,7 +91,7 @@ pub struct ApiOptions {
     /// Reads every transfer of the input log again, from its start. It blocks on the disk.
     pub iter_logged_transfers: Box<IterTransfers>,
     /// Blocks until `read_logged_transfers` has every transfer that was committed before the call. Returns false if it fails.
-    pub synchronize_log: Box<dyn Fn() -> bool + Send + Sync>,
+    pub synchronize_log: Box<dyn Fn(BarrierKind) -> bool + Send + Sync>,
     /// Returns the latest slot whose record clients may see. It never decreases.
     pub get_published_slot: Box<dyn Fn() -> Slot + Send + Sync>,
     /// Returns the number of the latest generation that may have started; 0 without a host agent.
@@ -139,7 +147,7 @@ pub(crate) struct Shared {
     /// It is locked during such a search.
     pub log_search_lock: Arc<tokio::sync::Mutex<()>>,
     pub submissions: mpsc::Sender<Submission>,
-    /// The start and the result of the latest call of [`ApiOptions::synchronize_log`]. It is locked during a call.
+    /// The start and the result of the latest [`BarrierKind::RateLimited`] barrier. It is locked during one.
     pub last_barrier: Arc<tokio::sync::Mutex<Option<(Instant, bool)>>>,
     /// The requests that wait for it share the next sync of the journal.
     journal_lock: tokio::sync::Mutex<()>,

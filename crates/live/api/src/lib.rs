@@ -38,7 +38,7 @@ mod timeout;
 mod transactions;
 mod transfer_pool;
 
-pub use handle::{ApiHandle, ApiOptions, Counters, GenerationStart};
+pub use handle::{ApiHandle, ApiOptions, BarrierKind, Counters, GenerationStart};
 pub use server::start_server;
 pub use submissions::MAX_BATCH_SIZE;
 pub use transfer_pool::{MAX_PENDING_TRANSFERS, MAX_POOLED_TRANSFERS};

@@ -259,7 +259,7 @@ mod tests {
             get_clock_offset: Box::new(|_| 0),
             is_time_current: Box::new(|| true),
             has_pending_damage: Box::new(|| false),
-            synchronize_log: Box::new(|| false),
+            synchronize_log: Box::new(|_| false),
             commit_transfers: Box::new(|_| false),
             read_logged_transfers: Box::new(|| None),
             iter_logged_transfers: Box::new(|| unreachable!()),

@@ -2,7 +2,7 @@
 
 use crate::{
     error::{ApiError, ErrorCode},
-    handle::{Shared, Submission},
+    handle::{BarrierKind, Shared, Submission},
     transfer_pool::{AssumedCounts, MAX_PENDING_TRANSFERS, MAX_UNSEEN_TRANSFERS},
 };
 use slotsim_types::{Snapshot, Transfer};
@@ -42,8 +42,11 @@ pub(crate) async fn commit_submissions(shared: Arc<Shared>, mut submissions: mps
     let share_count = (MAX_UNSEEN_TRANSFERS / shared.options.config.builder_count as usize).max(1);
     // The transfers that may be committed before the next barrier. An earlier process may have left an unacknowledged batch.
     let (mut waiting, mut allowed_count) = (Vec::new(), 0);
+    let mut barrier_kind = BarrierKind::Immediate;
     while !waiting.is_empty() || submissions.recv_many(&mut waiting, MAX_BATCH_SIZE).await > 0 {
-        if allowed_count == 0 && wait_for_read_barrier(shared.clone()).await {
+        if allowed_count == 0
+            && wait_for_barrier(shared.clone(), std::mem::replace(&mut barrier_kind, BarrierKind::RateLimited)).await
+        {
             allowed_count = share_count;
         }
         let Some(saved) = shared.get_published_state().filter(|_| allowed_count > 0) else {
@@ -53,9 +56,12 @@ pub(crate) async fn commit_submissions(shared: Arc<Shared>, mut submissions: mps
         };
         let (batch, transfers) = take_batch(&shared, &saved, &mut waiting, allowed_count);
         allowed_count -= transfers.len();
-        let committer = shared.clone();
-        let commit = move || transfers.is_empty() || (committer.options.commit_transfers)(&transfers);
+        let (committer, has_transfers) = (shared.clone(), !transfers.is_empty());
+        let commit = move || !has_transfers || (committer.options.commit_transfers)(&transfers);
         let is_committed = tokio::task::spawn_blocking(commit).await.expect("a commit does not panic");
+        if has_transfers && is_committed {
+            barrier_kind = BarrierKind::Immediate;
+        }
         let saved = shared.get_published_state().filter(|_| is_committed);
         for Submission { transfer, unused_slot, result } in batch {
             // This host's copy of the log may not have the transfer yet.
@@ -106,6 +112,14 @@ fn take_batch(
     (batch, transfers)
 }
 
+/// Like [`wait_for_read_barrier`], but an immediate barrier does not wait for those of clients' reads.
+async fn wait_for_barrier(shared: Arc<Shared>, kind: BarrierKind) -> bool {
+    if kind == BarrierKind::RateLimited {
+        return wait_for_read_barrier(shared).await;
+    }
+    tokio::task::spawn_blocking(move || (shared.options.synchronize_log)(kind)).await.expect("a barrier does not panic")
+}
+
 /// Returns true once this host has every transfer that was committed before the call. Concurrent calls share a barrier.
 pub(crate) async fn wait_for_read_barrier(shared: Arc<Shared>) -> bool {
     let called_at = Instant::now();
@@ -114,7 +128,8 @@ pub(crate) async fn wait_for_read_barrier(shared: Arc<Shared>) -> bool {
         return is_current;
     }
     // The task owns the lock, so a client that disconnects causes no second barrier beside this one.
-    let run_barrier = move || last_barrier.insert((Instant::now(), (shared.options.synchronize_log)())).1;
+    let run_barrier =
+        move || last_barrier.insert((Instant::now(), (shared.options.synchronize_log)(BarrierKind::RateLimited))).1;
     tokio::task::spawn_blocking(run_barrier).await.expect("a barrier does not panic")
 }
 

@@ -7,7 +7,7 @@ mod mock_validators;
 use common::*;
 use mock_validators::{MockResponse, MockValidators};
 use serde_json::{Value, json};
-use slotsim_api::{ApiHandle, ApiOptions, GenerationStart, MAX_PENDING_TRANSFERS, start_server};
+use slotsim_api::{ApiHandle, ApiOptions, BarrierKind, GenerationStart, MAX_PENDING_TRANSFERS, start_server};
 use slotsim_backend::{GENESIS_BALANCE, KeySet, MAX_RECEIPT_COUNT, RealBackend};
 use slotsim_journal::HostJournal;
 use slotsim_store::Store;
@@ -94,7 +94,7 @@ impl TestNode {
             commit_transfers: Box::new(move |transfers| sender.send(transfers.to_vec()).is_ok()),
             read_logged_transfers: Box::new(move || log_reader.lock().try_recv().ok()),
             iter_logged_transfers: Box::new(|| unreachable!("the pool has forgotten no transfer")),
-            synchronize_log: Box::new(|| true),
+            synchronize_log: Box::new(|_| true),
             get_latest_generation: Box::new(|| 0),
             get_published_slot: Box::new(|| Slot(u64::MAX)),
             wake_node: Box::new(|| {}),
@@ -1095,7 +1095,7 @@ fn builder_adds_nothing_to_the_input_log_while_an_earlier_batch_is_unacknowledge
         // The outage begins after the barrier that precedes the first batch.
         let is_first = AtomicBool::new(true);
         options.synchronize_log =
-            Box::new(move || is_first.swap(false, Ordering::SeqCst) || barrier_flag.load(Ordering::SeqCst));
+            Box::new(move |_| is_first.swap(false, Ordering::SeqCst) || barrier_flag.load(Ordering::SeqCst));
     });
     node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
     node.publish_status(true, 0);
@@ -1148,7 +1148,7 @@ fn transfer_is_unknown_only_after_a_read_barrier_that_started_after_the_request(
     let node = TestNode::start_with(BUILDER, |options| {
         options.read_logged_transfers = Box::new(move || log_reader.lock().try_recv().ok());
         options.synchronize_log =
-            Box::new(move || start_sender.send(()).is_ok() && result_receiver.lock().recv().unwrap());
+            Box::new(move |_| start_sender.send(()).is_ok() && result_receiver.lock().recv().unwrap());
     });
     node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
     node.publish_status(true, 0);
@@ -1288,7 +1288,7 @@ fn builder_commits_only_its_share_of_the_unseen_transfers_after_each_barrier() {
     let node = TestNode::start_with(BUILDER, |options| {
         options.config = Arc::new(Config { builder_count: 2500, ..(*options.config).clone() });
         let barrier_count = barrier_count.clone();
-        options.synchronize_log = Box::new(move || barrier_count.fetch_add(1, Ordering::SeqCst) < 2);
+        options.synchronize_log = Box::new(move |_| barrier_count.fetch_add(1, Ordering::SeqCst) < 2);
     });
     node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
     node.publish_status(true, 0);
@@ -1296,6 +1296,24 @@ fn builder_commits_only_its_share_of_the_unseen_transfers_after_each_barrier() {
     let get_status = |nonce| node.post_transfer(&json!(Transfer { from: 3, to: 7, amount: 1, nonce })).0;
     assert_eq!(Vec::from_iter((0..10).map(get_status)), [[202; 8].as_slice(), &[503; 2]].concat());
     assert_eq!(node.commits.try_iter().flatten().count(), 8);
+}
+
+#[test]
+fn only_the_first_barrier_and_those_after_a_committed_batch_are_immediate() {
+    use BarrierKind::*;
+    let (sender, barriers) = mpsc::channel();
+    let node = TestNode::start_with(BUILDER, |options| {
+        // A builder's share is one transfer.
+        options.config = Arc::new(Config { builder_count: 10_000, ..(*options.config).clone() });
+        options.synchronize_log = Box::new(move |kind| sender.send(kind).is_ok());
+        options.commit_transfers = Box::new(|transfers| transfers[0].nonce != 1);
+    });
+    node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
+    node.publish_status(true, 0);
+    let get_status = |nonce| node.post_transfer(&json!(Transfer { from: 3, to: 7, amount: 1, nonce })).0;
+    assert_eq!([0, 1, 2, 3].map(get_status), [202, 503, 202, 202]);
+    node.assert_error(&format!("/v1/transactions/{}", Digest::default()), 404, "not_found");
+    assert_eq!(Vec::from_iter(barriers.try_iter()), [Immediate, Immediate, RateLimited, Immediate, RateLimited]);
 }
 
 #[test]

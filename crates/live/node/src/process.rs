@@ -135,7 +135,7 @@ impl Process {
             )),
             synchronize_log: Box::new({
                 let run_directory = run_directory.clone();
-                move || synchronize_log(&run_directory).is_ok()
+                move |kind| synchronize_log(&run_directory, kind).is_ok()
             }),
             commit_transfers: Box::new(move |transfers| commit_transfers(&run_directory, transfers).is_ok()),
             get_published_slot: match (slot_reporter.clone(), publication_table.clone()) {

@@ -1,10 +1,11 @@
 //! The Unix socket through which a builder's API has its host commit transfers to the input log.
 //!
-//! A connection carries one `Vec<Transfer>`, and one byte back once that is committed. An empty one requests a read barrier.
+//! A connection carries one `(Vec<Transfer>, bool)`, and one byte back once that is committed. Without transfers it requests a
+//! read barrier, and the flag says whether that is [`BarrierKind::Immediate`].
 //! The socket takes no other kind of input, so the public API cannot reach fault control through it.
 
 use anyhow::{Context, Result};
-use slotsim_api::MAX_BATCH_SIZE;
+use slotsim_api::{BarrierKind, MAX_BATCH_SIZE};
 use slotsim_files::SocketDirectory;
 use slotsim_types::Transfer;
 use std::io::{self, Read, Write};
@@ -30,18 +31,22 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns once `transfers` are committed. After an error they may still be.
 pub(crate) fn commit_transfers(run_directory: &Path, transfers: &[Transfer]) -> io::Result<()> {
+    send_request(run_directory, transfers, false)
+}
+
+fn send_request(run_directory: &Path, transfers: &[Transfer], is_immediate_barrier: bool) -> io::Result<()> {
     let mut stream = UnixStream::connect(
         SocketDirectory::open(&run_directory.join(DIRECTORY_NAME))?.read_unlinked_path(SOCKET_NAME)?,
     )?;
     stream.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
-    stream.write_all(&borsh::to_vec(transfers)?)?;
+    stream.write_all(&borsh::to_vec(&(transfers, is_immediate_barrier))?)?;
     stream.shutdown(Shutdown::Write)?;
     stream.read_exact(&mut [0])
 }
 
 /// Returns once the host's copy of the input log has every transfer that was committed before the call.
-pub(crate) fn synchronize_log(run_directory: &Path) -> io::Result<()> {
-    commit_transfers(run_directory, &[])
+pub(crate) fn synchronize_log(run_directory: &Path, kind: BarrierKind) -> io::Result<()> {
+    send_request(run_directory, &[], kind == BarrierKind::Immediate)
 }
 
 type Request = (UnixStream, Vec<Transfer>);
@@ -51,18 +56,21 @@ type Request = (UnixStream, Vec<Transfer>);
 pub fn serve_transfers(
     run_directory: &Path,
     commit: impl Fn(Vec<Transfer>) -> Result<()> + Send + 'static,
-    synchronize_log: impl Fn() -> Result<()> + Send + 'static,
+    synchronize_log: impl Fn() -> Result<()> + Clone + Send + 'static,
 ) -> Result<()> {
     let directory = run_directory.join(DIRECTORY_NAME);
     let listener = bind_listener(&directory).with_context(|| format!("cannot listen in {}", directory.display()))?;
     let commits = spawn_batch_thread("transfer-commit", MIN_COMMIT_INTERVAL, commit)?;
-    let barriers = spawn_batch_thread("read-barrier", MIN_BARRIER_INTERVAL, move |_| synchronize_log())?;
+    let run_barrier = move |_| synchronize_log();
+    let barriers = spawn_batch_thread("read-barrier", MIN_BARRIER_INTERVAL, run_barrier.clone())?;
+    let immediate_barriers = spawn_batch_thread("commit-barrier", MIN_COMMIT_INTERVAL, run_barrier)?;
     thread::Builder::new().name("transfer-socket".into()).spawn(move || {
         loop {
             match listener.accept().and_then(|(stream, _)| read_request(stream)) {
+                Ok((request, true)) => immediate_barriers.send(request).expect("the other thread never ends"),
                 // A barrier fails if its queue is full, so that reads never delay a commit.
-                Ok((stream, transfers)) if transfers.is_empty() => _ = barriers.try_send((stream, transfers)),
-                Ok(request) => commits.send(request).expect("the other thread never ends"),
+                Ok((request, false)) if request.1.is_empty() => _ = barriers.try_send(request),
+                Ok((request, false)) => commits.send(request).expect("the other thread never ends"),
                 Err(_) => thread::sleep(ACCEPT_RETRY_INTERVAL),
             }
         }
@@ -97,11 +105,14 @@ fn bind_listener(directory: &Path) -> io::Result<UnixListener> {
     SocketDirectory::create(directory)?.bind_unlinked(SOCKET_NAME, UnixListener::bind)
 }
 
-fn read_request(stream: UnixStream) -> io::Result<Request> {
+/// Also returns whether the request is an immediate barrier.
+fn read_request(stream: UnixStream) -> io::Result<(Request, bool)> {
     stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
     let mut bytes = Vec::new();
-    (&stream).take((size_of::<u32>() + MAX_BATCH_SIZE * size_of::<Transfer>()) as u64).read_to_end(&mut bytes)?;
-    Ok((stream, borsh::from_slice(&bytes)?))
+    let max_length = size_of::<u32>() + MAX_BATCH_SIZE * size_of::<Transfer>() + size_of::<bool>();
+    (&stream).take(max_length as u64).read_to_end(&mut bytes)?;
+    let (transfers, is_immediate_barrier) = borsh::from_slice(&bytes)?;
+    Ok(((stream, transfers), is_immediate_barrier))
 }
 
 #[cfg(test)]
@@ -120,10 +131,32 @@ mod tests {
         serve_transfers(directory.path(), commit, || anyhow::bail!("no majority")).unwrap();
         let mut entries = std::fs::read_dir(directory.path().join(DIRECTORY_NAME)).unwrap();
         assert!(entries.all(|entry| entry.unwrap().file_type().unwrap().is_file()), "backup tools fail on a socket");
-        assert!(synchronize_log(directory.path()).is_err());
+        for kind in [BarrierKind::RateLimited, BarrierKind::Immediate] {
+            assert!(synchronize_log(directory.path(), kind).is_err());
+        }
         assert!(commit_transfers(directory.path(), &[refused]).is_err());
         assert!(commit_transfers(directory.path(), &[accepted; MAX_BATCH_SIZE + 1]).is_err());
         commit_transfers(directory.path(), &[accepted; MAX_BATCH_SIZE]).unwrap();
         assert_eq!(Vec::from_iter(commits.try_iter()), [[accepted; MAX_BATCH_SIZE]]);
+    }
+
+    #[test]
+    fn immediate_barrier_does_not_wait_for_a_rate_limited_one() {
+        let (directory, (sender, calls)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+        // Each barrier lasts until the test drops the sender that it has received.
+        let run_barrier = move || {
+            let (completion_sender, completion) = mpsc::channel::<()>();
+            sender.send(completion_sender)?;
+            _ = completion.recv();
+            Ok(())
+        };
+        serve_transfers(directory.path(), |_| Ok(()), run_barrier).unwrap();
+        thread::scope(|scope| {
+            let path = directory.path();
+            let _running_barriers = [BarrierKind::RateLimited, BarrierKind::Immediate].map(|kind| {
+                scope.spawn(move || synchronize_log(path, kind).unwrap());
+                calls.recv_timeout(RESPONSE_TIMEOUT).expect("the barrier has not started")
+            });
+        });
     }
 }
