@@ -23,4 +23,4 @@ Their clocks are now in `expires_once_the_run_clock_has_waited_for_a_minute_with
 
 **Cost.** A download that needs validators of a host that stalls for over 60 s must be repeated. A recovery discards the shards that a download has collected.
 
-**Not covered.** A download that begins during a recovery gets no restart. It can still time out between two requests if too few validators listen for over 6 s, and the replay is short.
+[Another fix](t4clients-download-backoff-outlasts-outage.md) shortens the backoff outside a recovery.

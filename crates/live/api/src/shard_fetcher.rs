@@ -8,10 +8,15 @@ use crate::{
     response_times::ResponseTimes,
     shard_service::fetch_shards,
 };
-use slotsim_core::{RequestPolicy, ShardResponse, ShardScheduler};
+use slotsim_core::{RequestPolicy, ShardRequest, ShardResponse, ShardScheduler};
 use slotsim_spec::draws::iter_shard_holders;
 use slotsim_types::{Bitmap, MILLISECOND, Nanos, NodeId, PayloadId, ProtocolTime, SECOND};
-use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     sync::mpsc,
     task::{self, AbortHandle, JoinSet},
@@ -24,6 +29,8 @@ const MAX_CONNECTIONS: u64 = 64;
 const MAX_REQUEST_COUNT: usize = 8192;
 /// While a download runs, timeouts, faults and addresses are checked at this interval.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
+/// A request that gets no shard is repeated after at most this. The scheduler's backoff can outlast a download's timeout.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 const POLICY: RequestPolicy = RequestPolicy {
     hedge_timeout: 250 * MILLISECOND,
@@ -40,6 +47,8 @@ struct RunningJob {
     job: ShardJob,
     /// Since when the faults have left fewer than W sources, on the wall clock and on the run's clock.
     blocked_since: Option<(Instant, ProtocolTime)>,
+    /// The requests that have ended without a shard and were not sent again, each with the time of that end.
+    failed_requests: BTreeMap<NodeId, (ShardRequest, Instant)>,
 }
 
 struct ShardFetcher {
@@ -80,20 +89,21 @@ pub(crate) async fn run_shard_fetcher(shared: Arc<Shared>, mut jobs: mpsc::Unbou
     };
     loop {
         tokio::select! {
-            job = jobs.recv() => fetcher.start_job(job.expect("`shared` holds the sender")),
-            Some(result) = fetcher.tasks.join_next_with_id() => {
-                // The scheduler has its own timeouts, and knows which requests were aborted.
-                let (id, responses) = result.unwrap_or_else(|error| (error.id(), Vec::new()));
-                let (batch, _, opened_at) = fetcher.connections.remove(&id).expect("each task has a connection");
-                fetcher.response_times.record_connection(batch.validator, opened_at.elapsed(), !responses.is_empty());
-                for (payload, response) in batch.payloads.into_iter().zip(responses) {
-                    fetcher.handle_response(batch.validator, payload, response);
-                }
-            }
-            () = sleep_until(fetcher.refreshed_at + REFRESH_INTERVAL), if !fetcher.jobs.is_empty() => {
-                fetcher.refresh_jobs()
-            }
-        }
+                   job = jobs.recv() => fetcher.start_job(job.expect("`shared` holds the sender")),
+                   Some(result) = fetcher.tasks.join_next_with_id() => {
+                       // The scheduler has its own timeouts, and knows which requests were aborted.
+                       let (id, responses) = result.unwrap_or_else(|error| (error.id(), Vec::new()));
+                       let (batch, _, opened_at) = fetcher.connections.remove(&id).expect("each task has a connection");
+                       fetcher.response_times.record_connection(batch.validator, opened_at.elapsed(), !responses.is_empty());
+                       for (payload, response) in batch.payloads.into_iter().zip(responses) {
+                           let request = ShardRequest { validator: batch.validator, payload, timeout: batch.timeout };
+        fetcher.handle_response(request, response);
+                       }
+                   }
+                   () = sleep_until(fetcher.refreshed_at + REFRESH_INTERVAL), if !fetcher.jobs.is_empty() => {
+                       fetcher.refresh_jobs()
+                   }
+               }
         fetcher.send_requests();
     }
 }
@@ -111,7 +121,7 @@ impl ShardFetcher {
         // All jobs ask the same validators first, so that their requests share connections.
         let validators = self.response_times.sort_validators(iter_shard_holders(config, node, 0));
         self.scheduler.start_collection(payload, validators.into_iter(), POLICY);
-        self.jobs.insert(payload, RunningJob { job, blocked_since: None });
+        self.jobs.insert(payload, RunningJob { job, blocked_since: None, failed_requests: BTreeMap::new() });
     }
 
     /// Restarts every job in a new generation, so that the backoff from lost processes delays no request to the new ones.
@@ -147,7 +157,9 @@ impl ShardFetcher {
         self.refreshed_at = now;
         let is_blocked = !options.config.can_rebuild(&self.sources);
         let mut ended_payloads = Vec::new();
-        for RunningJob { job, blocked_since, .. } in self.jobs.values_mut() {
+        for RunningJob { job, blocked_since, failed_requests } in self.jobs.values_mut() {
+            let due_requests = failed_requests.extract_if(.., |_, (_, failed_at)| now - *failed_at >= MAX_RETRY_DELAY);
+            due_requests.for_each(|(_, (request, _))| self.queue.push_request(request));
             *blocked_since = is_blocked.then(|| blocked_since.unwrap_or((now, run_time)));
             let has_timed_out = blocked_since.is_some_and(|(instant, time)| {
                 (now - instant).max(Duration::from_nanos((run_time - time).max(0) as u64)) >= job.timeout
@@ -159,7 +171,8 @@ impl ShardFetcher {
         }
     }
 
-    fn handle_response(&mut self, validator: NodeId, payload: PayloadId, response: ShardResponse) {
+    fn handle_response(&mut self, request: ShardRequest, response: ShardResponse) {
+        let ShardRequest { validator, payload, .. } = request;
         let verifies_shards = self.jobs.get(&payload).is_some_and(|running| running.job.verifies_shards);
         let response = match response {
             ShardResponse::Shard(shard) if verifies_shards && !self.shared.options.backend.verify_shard(&shard) => {
@@ -167,6 +180,11 @@ impl ShardFetcher {
             }
             response => response,
         };
+        if !matches!(response, ShardResponse::Shard(_))
+            && let Some(running) = self.jobs.get_mut(&payload)
+        {
+            running.failed_requests.insert(validator, (request, Instant::now()));
+        }
         let result = self.scheduler.handle_response(&self.shared.options.config, validator, &payload, response);
         if let Some(result) = result
             && let Some(job) = self.remove_job(&payload)
@@ -188,6 +206,9 @@ impl ShardFetcher {
         {
             let (shared, address) = (self.shared.clone(), self.addresses[batch.validator.as_usize()]);
             let RequestBatch { validator, payloads, timeout: duration } = batch.clone();
+            for payload in &payloads {
+                self.jobs.get_mut(payload).and_then(|running| running.failed_requests.remove(&validator));
+            }
             let handle = self.tasks.spawn(async move {
                 let responses = fetch_shards(&shared, validator, address, &payloads);
                 timeout(Duration::from_nanos(duration as u64), responses).await.unwrap_or_default()

@@ -22,6 +22,8 @@ const MAX_OVERHEAD_BYTES: usize = 4096;
 /// The limits of a request for several shards.
 const MAX_PAYLOAD_COUNT: usize = 32;
 const MAX_BATCH_BYTES: usize = 256 << 10;
+/// The kernel's own retransmissions of a handshake soon come less often than a download's timeout.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The chain id, the validator and the payloads. Another run or node may have taken the port, and must deny nothing.
 type ShardNames = (Digest, NodeId, Vec<PayloadId>);
@@ -104,7 +106,7 @@ pub(crate) async fn fetch_shards(
 }
 
 async fn send_request(address: SocketAddr, names: ShardNames, max_bytes: usize) -> Option<Vec<ShardAnswer>> {
-    let stream = TcpStream::connect(address).await.ok()?;
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.ok()?.ok()?;
     // A reset leaves no socket in TIME_WAIT, of which downloads would create thousands a second.
     SockRef::from(&stream).set_linger(Some(Duration::ZERO)).ok()?;
     let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await.ok()?;

@@ -703,6 +703,30 @@ fn download_outlasts_a_timeout_that_includes_a_recovery() {
 
 #[test]
 #[ignore = "waits for timeouts in real time"]
+fn request_that_fails_after_its_hedge_timeout_is_repeated_before_its_backoff_ends() {
+    let node = TestNode::start_with(BUILDER, |options| {
+        // The download's timeout is 28 s.
+        Arc::make_mut(&mut options.config).timing.slot_duration = 3500 * MILLISECOND;
+        let started_at = Instant::now();
+        options.get_time = Box::new(move || ProtocolTime::from_nanos(started_at.elapsed().as_nanos() as Nanos));
+        options.list_shard_sources = Box::new(|_| (0..2).map(NodeId).collect());
+    });
+    node.publish_status(true, 10);
+    let (encoded, attempt_count) = (node.backend.encode_payload(&node.payload).unwrap(), AtomicU64::new(0));
+    node.validators.set_responses(node.payload.id, move |validator| {
+        match (validator == NodeId(0)).then(|| attempt_count.fetch_add(1, Ordering::Relaxed)) {
+            Some(0..4) => {}
+            // The backoff of this attempt is 32 s.
+            Some(4) => std::thread::sleep(Duration::from_secs(1)),
+            _ => return MockResponse::Shard(encoded.get_shard(validator)),
+        }
+        MockResponse::Disconnect
+    });
+    node.assert_download(node.request_payload(&node.payload), &node.payload);
+}
+
+#[test]
+#[ignore = "waits for timeouts in real time"]
 fn download_gets_not_ready_while_the_run_clock_keeps_waiting() {
     let (node, ..) = start_node_with_generation();
     let client = node.start_retrieval(&node.payload);
