@@ -87,6 +87,18 @@ fn checker_that_lags_beyond_the_retention_and_a_disk_loss_audits_every_payload_o
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
+fn checker_that_lags_until_the_nodes_have_stopped_leaves_no_retrieval_pending_on_the_wall_clock() {
+    let (_lock, workspace) = (reserve_cores(), Workspace::new(20, "protocol.custody_retention_slots = 8"));
+    let run = spawn_run(&workspace, "--clock wall");
+    workspace.wait_for_saved_slot(6, 2);
+    run.send_signal(Signal::SIGSTOP);
+    wait_until("the nodes stop", || (0..9).all(|index| workspace.fetch_json(index, "/v1/status").is_none()));
+    run.send_signal(Signal::SIGCONT);
+    workspace.assert_promises_hold(&run.wait_for_output());
+}
+
+#[test]
 #[ignore = "needs much CPU time"]
 fn fast_run_deletes_expired_shards_however_long_its_checkpoint_interval_is() {
     let workspace = Workspace::new(230, "protocol.custody_retention_slots = 8");

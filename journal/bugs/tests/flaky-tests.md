@@ -17,6 +17,8 @@ load averages of 49 to 114.
 listed 48 of 50 slots as overloaded, and node 6 never saved slot 2. The wall clock waits for nothing, so that is the documented result on such a
 machine. CI used to run three builds and the browser beside these tests, and now starts the tests when those jobs have ended.
 
+It later failed in 2 of 40 runs under load with another cause, [a bug of the checker's retrievals](../verdicts/lagging-checker-probes-stopped-nodes.md).
+
 ## Other failures on an overloaded machine
 
 These failed once or twice at load averages of 130 to 500. We ran four of them on one core beside eight busy loops.

@@ -28,6 +28,8 @@ use crate::shared_plan::SharedPlan;
 
 /// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
 const PROBE_INTERVAL_SLOTS: u64 = 5;
+/// On the wall clock, no retrieval starts this many slots after the final one. That leaves it the 9 slots of its timeout.
+const MAX_PROBE_SETTLING_SLOTS: u64 = MAX_SETTLING_SLOTS - 9;
 
 /// Returns a backend that verifies and cannot sign.
 pub fn create_backend(genesis: &Genesis) -> Result<Arc<dyn Backend>> {
@@ -235,7 +237,9 @@ impl StreamingCheck {
             (plan.clock == ClockMode::Wall, plan.get_final_slot(&self.config, &self.options.scenario));
         // The last retrievals need time to end before the hosts stop, and a pending one must cause no further one.
         let end_slot = final_slot + if progress.have_nodes_caught_up { 0 } else { MAX_SETTLING_SLOTS / 2 };
-        if !is_wall_clock || slot < end_slot {
+        // The hosts stop by the wall clock, however far the check lags.
+        let is_near_stop = probe.get_time() >= Some(self.config.get_slot_start(final_slot + MAX_PROBE_SETTLING_SLOTS));
+        if !is_wall_clock || (slot < end_slot && !is_near_stop) {
             (0..request_count).for_each(|_| probe.request_retrieval(progress.saved_slot));
         }
         if is_wall_clock {
