@@ -31,6 +31,8 @@ Two bounds were built and reverted. Each figure is from one run of a development
   their `RssAnon` grew by 348 MB instead of 761 MB, and they completed 1,548 downloads instead of 1,899.
   [The other nodes then timed out downloads on a slow network](restricted-node-times-out-downloads.md).
 
+A later reading found no small fix. The preflight cannot know the clients, so a true estimate needs either such a bound or the worst case, which refuses runs that fit.
+
 **Byzantine and cut-off validators.** The estimate first left out their spare shards. It now takes the validators that a partition separates from a quorum in the middle of each slot,
 and those with a Byzantine fault in up to 2,000 slots of the run. The latter is an upper bound, because the fault model does not require their shards.
 The tests are `estimate_includes_the_spare_shards_of_cut_off_validators` and
