@@ -64,6 +64,6 @@ pub use reader::Reader;
 pub use repair::ShardSync;
 pub use seal::discard_seal;
 pub use staged_logs::StagedLogs;
-pub use state::RunGeneration;
+pub use state::{HistoryDigest, RunGeneration};
 pub use store::{Damage, Recovered, Store};
 pub use undo::{discard_undo_data, list_checkpoint_times};

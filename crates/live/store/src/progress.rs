@@ -5,7 +5,7 @@ use crate::{
     error::Result,
     layout::Layout,
     log::{StorePosition, read_rotations},
-    state::RunGeneration,
+    state::{History, HistoryDigest, RunGeneration},
     table_kind::TableKind,
 };
 use slotsim_types::{Config, NodeId, Slot, Write};
@@ -24,6 +24,8 @@ pub struct StoreProgress {
     pub file_slot: Slot,
     /// That of the latest intact checkpoint.
     pub generation: Option<RunGeneration>,
+    /// It is valid only if `is_intact`.
+    pub history: HistoryDigest,
 }
 
 /// Reads the store of `node` in `directory`. It fails if a read fails, and for a store that the node would refuse to open.
@@ -35,6 +37,7 @@ pub fn read_store_progress(directory: &Path, config: &Arc<Config>, node: NodeId)
     let parse_slot = |path: &Path| TableKind::ALL.iter().find_map(|kind| kind.parse_first_slot(path));
     let file_slot = layout.list_files()?.iter().filter_map(|path| parse_slot(path)).max().unwrap_or_default();
     let mut progress = StoreProgress { log_end, file_slot, ..StoreProgress::default() };
+    let mut history = History::default();
     for rotation in rotations {
         if let Some(state) = rotation.checkpoint {
             let (tip_slot, lock_slot) = (state.get_tip_slot(), state.working_set.safety.lock.slot);
@@ -45,10 +48,13 @@ pub fn read_store_progress(directory: &Path, config: &Arc<Config>, node: NodeId)
                 log_end,
                 file_slot,
                 generation: state.generation,
+                ..progress
             };
+            history = state.history;
         }
         progress.is_intact &= !rotation.has_gap;
         for write in rotation.writes {
+            history.add_write(&write);
             match write {
                 Write::Safety(safety) => progress.lock_slot = safety.lock.slot,
                 Write::Commit(segment) => {
@@ -58,5 +64,5 @@ pub fn read_store_progress(directory: &Path, config: &Arc<Config>, node: NodeId)
             }
         }
     }
-    Ok(progress)
+    Ok(StoreProgress { history: history.get_digest(), ..progress })
 }

@@ -23,7 +23,14 @@ pub(crate) struct History {
     hash: u64,
 }
 
+/// The number and the hash of the writes that a store has got since it was empty.
+pub type HistoryDigest = (u64, u64);
+
 impl History {
+    pub fn get_digest(self) -> HistoryDigest {
+        (self.write_count, self.hash)
+    }
+
     pub fn add_write(&mut self, write: &Write) {
         *self = History { write_count: self.write_count + 1, hash: xxh3_64_with_seed(&encode(write), self.hash) };
     }

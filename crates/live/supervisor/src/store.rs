@@ -51,7 +51,7 @@ pub struct PreviousStore {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReplayCommit {
     pub generation: GenerationId,
-    /// The nodes that have confirmed the write.
+    /// The nodes that have confirmed the write, or whose stores show that they have every write of the replay.
     pub nodes: BTreeSet<NodeId>,
 }
 

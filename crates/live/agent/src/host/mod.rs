@@ -28,6 +28,7 @@ mod position_reports;
 mod process;
 mod read_barrier;
 mod replay_jobs;
+mod replay_record;
 mod reporter;
 mod stores;
 mod takeover;

@@ -7,20 +7,18 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, discard_damage};
-use slotsim_control::layout::{Durability, read_json, write_checked_json};
 use slotsim_node::{NodePart, ReplayOutcome};
 use slotsim_rebuild::{CatalogPart, mark_unrebuilt};
 use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction};
 use slotsim_store::{can_rewind_store, list_checkpoint_times};
-use slotsim_supervisor::{
-    Checkpoint, CheckpointId, Failure, GenerationId, Input, Lineage, Party, Replay, ReplayCommit,
-};
+use slotsim_supervisor::{Checkpoint, CheckpointId, Failure, GenerationId, Input, Lineage, Party, Replay};
 use slotsim_switch::Switch;
 use slotsim_types::NodeId;
 use slotsim_virtual::GuideState;
 
 use super::io_errors::{discard_invalid_data, is_io_error, retry_io_errors};
 use super::jobs::JobContext;
+use super::replay_record::ReplayRecord;
 use crate::host_part::HostPart;
 use crate::part_transfer::{create_part_id, fetch_part};
 
@@ -177,12 +175,6 @@ impl JobContext {
         }
     }
 
-    /// An absent or corrupt file confirms no node.
-    pub fn read_replay_commit(&self) -> Result<ReplayCommit> {
-        let path = self.layout.get_replay_commit_path(self.host_index);
-        Ok(discard_invalid_data(retry_io_errors(|| read_json(&path)))?.flatten().unwrap_or_default())
-    }
-
     /// Makes the replayed stores of `nodes` durable. Only the replay has applied the disk modes of `restarts`. Returns
     /// `None` if a node has exited or refused.
     pub fn finish_replay(
@@ -194,23 +186,23 @@ impl JobContext {
     ) -> Result<Option<BTreeMap<NodeId, ReplayOutcome>>> {
         let _guard = self.replay_commit_lock.lock();
         let path = self.layout.get_replay_commit_path(self.host_index);
-        let write_commit = |confirmed_nodes| match nodes.is_empty() {
-            true => Ok(()),
-            false => {
-                write_checked_json(&path, &ReplayCommit { generation, nodes: confirmed_nodes }, Durability::Synced)
-            }
-        };
-        write_commit(BTreeSet::new())?;
+        let write_record = |record: &ReplayRecord| if nodes.is_empty() { Ok(()) } else { record.write_file(&path) };
+        let expected_histories = slotsim_node::read_replayed_histories(switch, generation.number, nodes);
+        let mut record = ReplayRecord { generation, nodes: BTreeSet::new(), expected_histories };
+        write_record(&record)?;
         for restart in restarts.iter().filter(|it| it.action != NodeAction::Restart(DiskMode::DropUnsynced)) {
             let report = self.stores.get_report(restart.node).context("a replayed store has no stamp")?;
-            self.stores.mark_unrepaired(restart.node, report.version.generation)?;
+            retry_io_errors(|| self.stores.mark_unrepaired(restart.node, report.version.generation))?;
         }
         let outcomes = slotsim_node::finish_replay(switch, generation.number, nodes);
-        write_commit(outcomes.keys().copied().collect())?;
+        record.nodes.extend(outcomes.keys().copied());
+        write_record(&record)?;
         if outcomes.len() < nodes.len() {
             return Ok(None);
         }
-        restarts.iter().try_for_each(|restart| self.record_disk_fault(restart.node, restart.time))?;
+        restarts
+            .iter()
+            .try_for_each(|restart| retry_io_errors(|| self.record_disk_fault(restart.node, restart.time)))?;
         Ok(Some(outcomes))
     }
 }

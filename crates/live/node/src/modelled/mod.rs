@@ -93,6 +93,10 @@ fn handle_frames(mut driver: ModelDriver, mut first_frame: Option<SwitchMessage>
             SwitchMessage::Request(Request::StartReplay(replay)) => {
                 return Ok(Some((replay, Some(driver.engine.store))));
             }
+            SwitchMessage::Request(Request::ReadReplayedHistory { number }) => {
+                let response = driver.get_replayed_history(number);
+                driver.engine.connection.send_response(response)?;
+            }
             SwitchMessage::Request(Request::FinishReplay { number }) => {
                 let response = driver.finish_replay(number)?;
                 if driver.is_stopped() {

@@ -10,7 +10,7 @@ use crate::recovery::requests::{Replay, Response};
 use crate::replayed_log::ReplayedLog;
 use slotsim_machine::{Engine, Machine};
 use slotsim_state::{LoadResult, SavedState, Saver};
-use slotsim_store::{ExternalPaths, Store};
+use slotsim_store::{ExternalPaths, HistoryDigest, Store};
 use slotsim_types::{ProtocolTime, Status};
 
 impl<'a> ModelDriver<'a> {
@@ -94,10 +94,22 @@ impl<'a> ModelDriver<'a> {
         Ok(driver)
     }
 
+    fn check_replay_end(&self, number: u64) -> Response<()> {
+        if number != self.engine.process.replay_number || !self.is_at_barrier(self.engine.process.replay_end_time) {
+            return Err(format!("it is not at the end of replay {number}"));
+        }
+        Ok(())
+    }
+
+    /// Returns the history that [`ModelDriver::finish_replay`] writes to the store.
+    pub fn get_replayed_history(&self, number: u64) -> Response<HistoryDigest> {
+        self.check_replay_end(number).map(|()| self.engine.store.get_history_digest())
+    }
+
     /// Verifies that the replay has repeated everything in the store and the event log, and then replaces their contents.
     pub fn finish_replay(&mut self, number: u64) -> Result<Response<ReplayOutcome>, NodeError> {
-        if number != self.engine.process.replay_number || !self.is_at_barrier(self.engine.process.replay_end_time) {
-            return Ok(Err(format!("it is not at the end of replay {number}")));
+        if let Err(cause) = self.check_replay_end(number) {
+            return Ok(Err(cause));
         }
         let LiveEngine { process, store, connection, .. } = &mut self.engine;
         if let Some(log) = process.replayed_log.take() {

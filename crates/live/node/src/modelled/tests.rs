@@ -97,7 +97,11 @@ fn node_reports_the_end_of_a_replay_only_after_it_has_repeated_every_event() {
     let mut driver = ModelDriver::start_replay(&mut process, &mut connection, Some(store), create_replay()).unwrap();
     assert!(run_grant(&mut driver, end_time - 1).unwrap() >= end_time);
     assert!(driver.finish_replay(1).unwrap().is_err(), "the job of a cancelled replay has finished a later one");
+    assert!(driver.get_replayed_history(1).is_err());
+    let (history, config) = (driver.get_replayed_history(2).unwrap(), driver.engine.process.config.clone());
     driver.finish_replay(2).unwrap().unwrap();
+    let progress = slotsim_store::read_store_progress(&arguments.data_directory, &config, driver.engine.process.id);
+    assert_eq!(progress.unwrap().history, history);
     let store = driver.engine.store;
     let mut log = EventLogWriter::open(&arguments.event_log).unwrap();
     log.append_entry(&LogEntry { time: end_time - 1, item: LogItem::Event(create_view_event(Slot(3))) });

@@ -6,6 +6,7 @@ use crate::NodeArguments;
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use slotsim_state::{Saveable, SavedState};
+use slotsim_store::HistoryDigest;
 use slotsim_switch::{Packet, Switch};
 use slotsim_types::{Config, NodeId, ProtocolTime};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -76,6 +77,12 @@ fn list_packets(switch: &Switch, node: NodeId, time: ProtocolTime) -> Result<Vec
 pub fn start_replay(switch: &Switch, node: NodeId, mut replay: Replay) {
     switch.restore_packets(replay.part.as_mut().map(|part| std::mem::take(&mut part.packets)).unwrap_or_default());
     OpenRequest::send(switch, node, &Request::StartReplay(Box::new(replay)));
+}
+
+/// Returns the history that the store of each of `nodes` has after [`finish_replay`], which has the same preconditions.
+pub fn read_replayed_histories(switch: &Switch, number: u64, nodes: &[NodeId]) -> BTreeMap<NodeId, HistoryDigest> {
+    let requests = send_requests(switch, nodes, &Request::ReadReplayedHistory { number });
+    requests.into_iter().filter_map(|request| Some((request.node, request.wait_for_response().ok()?))).collect()
 }
 
 /// Makes `nodes` keep the replay with `number`, while the clock is at a barrier at its end. The result lacks those that have ended or refused.

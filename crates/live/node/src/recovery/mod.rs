@@ -6,6 +6,6 @@ mod client;
 pub(crate) mod part;
 pub(crate) mod requests;
 
-pub use client::{finish_replay, save_running_nodes, save_stopped_node, start_replay};
+pub use client::{finish_replay, read_replayed_histories, save_running_nodes, save_stopped_node, start_replay};
 pub use part::{NodePart, ReplayOutcome};
 pub use requests::Replay;

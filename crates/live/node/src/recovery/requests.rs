@@ -37,6 +37,10 @@ pub(crate) enum Request {
         indices: Vec<usize>,
     },
     StartReplay(Box<Replay>),
+    /// The response is the [`slotsim_store::HistoryDigest`] that `FinishReplay` will write.
+    ReadReplayedHistory {
+        number: u64,
+    },
     /// The response is a [`super::ReplayOutcome`].
     FinishReplay {
         number: u64,

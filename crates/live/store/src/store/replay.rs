@@ -15,7 +15,7 @@ use crate::{
     removal::Removal,
     seal::discard_seal,
     snapshot::{BuilderSnapshot, read_snapshot, write_snapshot},
-    state::{History, RunGeneration, State},
+    state::{History, HistoryDigest, RunGeneration, State},
     undo::{find_undo_directory, preserve_archive},
 };
 use slotsim_machine::DiskDamage;
@@ -146,6 +146,11 @@ impl Store {
         self.snapshot_custody = self.archive.snapshots.read_custody()?;
         self.compare_history()?;
         self.state.report_extent(&self.archive.layout)
+    }
+
+    /// Returns the [`crate::StoreProgress::history`] that the files have after [`Store::finish_replay`].
+    pub fn get_history_digest(&self) -> HistoryDigest {
+        self.state.history.get_digest()
     }
 
     /// Makes the replayed store the durable one, and records `generation` in its log. It changes nothing unless the

@@ -101,6 +101,16 @@ fn stores_without_the_replay_that_others_have_count_as_lost_in_a_restart() {
     assert_eq!(assert_running(&mut world).losses, list_losses(&[3, 7, 11], LossCause::UnfinishedReplay));
 }
 
+/// No file has what the nodes of host 1 have signed in the first replay.
+#[test]
+#[should_panic(expected = "UnfinishedReplay")]
+fn run_continues_if_half_of_the_stores_lack_the_replay_that_the_others_have() {
+    let mut world = start_run_with_checkpoint(2);
+    world.start_process(0);
+    interrupt_replay_commit(&mut world, 2, 1);
+    assert_eq!(assert_running(&mut world).losses, BTreeMap::new());
+}
+
 #[test]
 fn too_few_shards_stop_the_run_and_change_no_file() {
     let mut world = start_run_with_checkpoint(4);

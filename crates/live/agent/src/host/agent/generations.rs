@@ -15,12 +15,13 @@ use slotsim_supervisor::{GenerationId, Input, Inventory, Lineage, Output, Start,
 use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{Nanos, NodeId, ProtocolTime};
 
-use super::{Agent, AgentEvent, PendingFence, ReplayPhase, STARTUP_TIMEOUT};
+use super::{Agent, AgentEvent, PendingFence, STARTUP_TIMEOUT};
 use crate::host::bound::start_bound_requests;
 use crate::host::inventory::read_stores;
 use crate::host::io_errors::retry_io_errors;
 use crate::host::migration::{read_latest_proofs, record_expired_shards, restore_views};
 use crate::host::node::{HostedNode, NodeState, RestartBlocker};
+use crate::host::replay_record::read_replay_commit;
 use crate::host::takeover::{Interruption, Takeover};
 use crate::host_part::remove_checkpoints;
 
@@ -92,11 +93,12 @@ impl Agent {
     }
 
     pub(super) fn answer_fence(&mut self) -> Result<()> {
-        let is_preparing = self.replay.as_ref().is_some_and(|replay| matches!(replay.phase, ReplayPhase::Preparing));
+        let is_replay_busy =
+            self.replay.as_ref().is_some_and(|replay| replay.phase.delays_fence(self.stopwatch.read_time()));
         let is_done = |fence: &mut PendingFence| match fence.must_stop_nodes
             || (self.is_halted && self.stop_requested_at.is_some())
         {
-            _ if is_preparing => false,
+            _ if is_replay_busy => false,
             true => self.nodes.values().all(HostedNode::is_idle),
             false => !(self.is_halted && self.nodes.values().any(HostedNode::is_changing)),
         };
@@ -135,7 +137,10 @@ impl Agent {
             build,
             final_generation: final_generation.transpose()?.flatten(),
             occupied_ports: self.plan.list_occupied_ports(&self.context.genesis, self.context.host_index, is_occupied),
-            replay_commit: self.context.read_replay_commit()?,
+            replay_commit: read_replay_commit(
+                &self.context.layout.get_replay_commit_path(self.context.host_index),
+                &self.context.stores,
+            )?,
         };
         self.context.supervisor.send_input(Input::Fenced { generation, inventory });
         Ok(())

@@ -100,7 +100,10 @@ enum ReplayPhase {
     StoppingLostNodes(Lineage),
     Preparing,
     Running,
-    Finishing,
+    /// The nodes write their stores. A fence waits for that until the stopwatch reaches `fence_deadline`.
+    Finishing {
+        fence_deadline: Duration,
+    },
     /// The stores are durable, and the supervisor has not ended the replay yet.
     Finished(BTreeMap<NodeId, ReplayOutcome>),
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use slotsim_control::host_state::HostPhase;
@@ -16,6 +17,18 @@ use crate::host::clock::ProtocolClock;
 use crate::host::io_errors::retry_io_errors;
 use crate::host::node::HostedNode;
 use crate::host::replay_jobs::Preparation;
+
+impl ReplayPhase {
+    /// Returns whether a job is changing the stores at the stopwatch time `now`. A store that is about to get the replay would
+    /// count as lost, but a hung node must not keep its host from answering.
+    pub(super) fn delays_fence(&self, now: Duration) -> bool {
+        match *self {
+            ReplayPhase::Preparing => true,
+            ReplayPhase::Finishing { fence_deadline } => now < fence_deadline,
+            _ => false,
+        }
+    }
+}
 
 impl Agent {
     /// Rewinds the clock for the replay with which `lineage` ends.
@@ -92,7 +105,8 @@ impl Agent {
                 let nodes = list_nodes(&self.nodes);
                 let mut restarts = Vec::from_iter(self.missed_restarts.values().flatten().copied());
                 restarts.retain(|restart| restart.time >= start_time);
-                *phase = ReplayPhase::Finishing;
+                let timeout = self.plan.host_timeout.min(self.plan.failover_timeout) / 4;
+                *phase = ReplayPhase::Finishing { fence_deadline: self.stopwatch.read_time().saturating_add(timeout) };
                 thread::spawn(move || {
                     let result = context.finish_replay(&switch, generation, &nodes, &restarts);
                     _ = events.send(AgentEvent::ReplayFinished(generation, result));
@@ -178,6 +192,11 @@ impl Agent {
         generation: GenerationId,
         outcomes: Option<BTreeMap<NodeId, ReplayOutcome>>,
     ) {
+        if let Some(ActiveReplay { phase: ReplayPhase::Finishing { fence_deadline }, .. }) =
+            self.replay.as_mut().filter(|replay| replay.generation == generation)
+        {
+            *fence_deadline = Duration::ZERO;
+        }
         if !self.is_generation_running(generation) {
             return;
         }
@@ -198,5 +217,16 @@ impl Agent {
         self.error_exits.has_finished_replay = true;
         (self.replay, self.is_report_due) = (None, true);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fence_waits_for_the_write_of_a_replay_until_its_deadline() {
+        let phase = ReplayPhase::Finishing { fence_deadline: Duration::from_secs(2) };
+        assert_eq!([1, 2].map(|seconds| phase.delays_fence(Duration::from_secs(seconds))), [true, false]);
     }
 }
