@@ -49,7 +49,7 @@ pub fn wait_for_hosts(workspace: &Workspace, hosts: &[usize]) {
     wait_until("further slots are checked", || count_rows(workspace) > row_count + 5);
 }
 
-fn count_rows(workspace: &Workspace) -> usize {
+pub fn count_rows(workspace: &Workspace) -> usize {
     fs::read_to_string(workspace.get_path("out/slots.csv")).map_or(0, |it| it.lines().count())
 }
 

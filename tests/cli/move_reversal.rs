@@ -10,7 +10,7 @@ use slotsim_node::{EventLogWriter, LogEntry, LogItem, PortReservation};
 use slotsim_types::{Event, ProtocolTime, SECOND, Slot};
 
 use crate::cluster::{Process, Workspace, assert_output, get_text, wait_until};
-use crate::host_membership::{SLOT_COUNT, create_options, spawn_joining_host, wait_for_hosts};
+use crate::host_membership::{SLOT_COUNT, count_rows, create_options, spawn_joining_host, wait_for_hosts};
 use crate::hosts::{kill_process, spawn_host};
 use crate::resume::read_json;
 use crate::store_damage::read_disk_loss_counts;
@@ -79,6 +79,16 @@ fn moved_stores_are_rebuilt_for_the_restart_if_a_later_replay_differs() {
 #[test]
 #[ignore = "needs many processes"]
 fn moved_stores_are_rebuilt_although_their_host_restarts_after_the_difference() {
+    check_rebuild_after_restart(false);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn only_the_absent_one_of_the_moved_stores_is_lost_if_their_host_restarts_after_the_difference() {
+    check_rebuild_after_restart(true);
+}
+
+fn check_rebuild_after_restart(is_store_deleted: bool) {
     let (workspace, _ports, run, _hosts) = start_run("");
     let joined_host = spawn_joining_host(&workspace, "out/bundle.json", 4);
     wait_for_hosts(&workspace, &[0, 1, 2]);
@@ -88,6 +98,12 @@ fn moved_stores_are_rebuilt_although_their_host_restarts_after_the_difference() 
     let markers = Vec::from_iter(stores.map(|path| path.join("unrebuilt")));
     assert!(markers.len() >= 2, "{markers:?}");
     wait_until("the stores are rebuilt", || !markers.iter().any(|path| path.exists()));
+    if is_store_deleted {
+        // Unrepaired validators count toward the limit too.
+        wait_until("the moved nodes are ready", || {
+            read_json(&workspace, "disks/host-2/hosts/2/state.json")["unrepaired_nodes"] == serde_json::json!([])
+        });
+    }
 
     hold_replay(&workspace);
     kill(Pid::from_raw(endpoints[8].pid.unwrap()), Signal::SIGKILL).unwrap();
@@ -99,19 +115,45 @@ fn moved_stores_are_rebuilt_although_their_host_restarts_after_the_difference() 
     wait_until("the replay has differed", || fs::read_to_string(&state_path).unwrap().contains("replay differs"));
     kill_process(joined_host);
     markers.iter().for_each(|path| fs::write(path, "").unwrap());
+    let mut expected_loss_counts = [0; 9];
+    if is_store_deleted {
+        let node = endpoints.iter().position(|it| markers[0].parent().unwrap().ends_with(&it.data_directory)).unwrap();
+        fs::remove_dir_all(markers[0].parent().unwrap()).unwrap();
+        // Without that file, a stamp from the admission would make the empty store valid.
+        fs::remove_file(workspace.get_path(&format!("disks/host-2/flush-positions/{node}"))).unwrap();
+        expected_loss_counts[node] = 1;
+    }
     let _joined_host = spawn_host(&workspace, 2);
     run.send_signal(Signal::SIGCONT);
 
     wait_until("the nodes have restarted", || workspace.read_generation() >= generation + 3);
+    // The results have a loss only once the checker has passed the restart, which follows the bound.
+    let time = read_json(&workspace, "disks/host-0/hosts/0/state.json")["time"].as_i64().unwrap();
+    let slot = workspace.open_run().read_config().unwrap().get_slot_at(ProtocolTime::from_nanos(time));
+    wait_until("the restart is checked", || count_rows(&workspace) as u64 > slot.0 + 10);
     wait_for_hosts(&workspace, &[0, 1, 2]);
     assert!(!markers.iter().any(|path| path.exists()), "a store is not rebuilt");
-    assert_no_store_is_lost(&workspace, run);
+    assert_loss_counts(&workspace, run, expected_loss_counts);
 }
 
-/// A FIFO holds host 1 before its nodes write the first replay, and the second one differs.
 #[test]
 #[ignore = "needs many processes"]
 fn run_stops_if_half_of_the_stores_lack_a_replay_that_the_others_have() {
+    let output = interrupt_replay_write(false);
+    assert_output(&output, 3, "without the end of a replay that other stores have");
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn stores_that_have_a_replay_are_not_lost_although_their_host_has_not_confirmed_it() {
+    let output = interrupt_replay_write(true);
+    assert_output(&output, 3, "stores of host 1 are without the end of a replay");
+    assert!(!get_text(&output).contains("of host 0 "), "{}", get_text(&output));
+}
+
+/// A FIFO holds host 1 before its nodes write the first replay, and the second one differs. Returns the output of the run.
+/// If `is_confirmation_lost`, host 0 has only the first version of its record.
+fn interrupt_replay_write(is_confirmation_lost: bool) -> Output {
     let (workspace, _ports, run, [_first_host, second_host]) = start_run("--host-timeout 15s");
     let fifo_path = workspace.get_path("disks/host-1/hosts/1/replay.json.tmp");
     mkfifo(&fifo_path, Mode::S_IRWXU).unwrap();
@@ -119,13 +161,19 @@ fn run_stops_if_half_of_the_stores_lack_a_replay_that_the_others_have() {
     wait_until("the nodes of host 0 have written the replay", || {
         read_json(&workspace, "disks/host-0/hosts/0/replay.json")["nodes"][0].is_number()
     });
+    if is_confirmation_lost {
+        let mut record = read_json(&workspace, "disks/host-0/hosts/0/replay.json");
+        record["nodes"] = serde_json::json!([]);
+        record.as_object_mut().unwrap().remove("checksum");
+        fs::write(workspace.get_path("disks/host-0/hosts/0/replay.json"), record.to_string()).unwrap();
+    }
 
     hold_replay(&workspace);
     let _fifo = make_replay_differ(&workspace);
     kill_process(second_host);
     fs::remove_file(fifo_path).unwrap();
     let _second_host = spawn_host(&workspace, 1);
-    assert_output(&run.wait_for_output(), 3, "without the end of a replay that other stores have");
+    run.wait_for_output()
 }
 
 const CRASHED_NODE_DIRECTORY: &str = "disks/host-0/nodes/validator-0";
@@ -161,13 +209,18 @@ fn make_replay_differ(workspace: &Workspace) -> File {
     File::options().read(true).write(true).open(workspace.get_path("fifo")).unwrap()
 }
 
-/// Interrupts `run`, and returns its output.
 #[track_caller]
 fn assert_no_store_is_lost(workspace: &Workspace, run: Process) -> Output {
+    assert_loss_counts(workspace, run, [0; 9])
+}
+
+/// Interrupts `run`, and returns its output. `expected_counts` is indexed by node.
+#[track_caller]
+fn assert_loss_counts(workspace: &Workspace, run: Process, expected_counts: [u64; 9]) -> Output {
     run.send_signal(Signal::SIGINT);
     let output = run.wait_for_output();
     assert_output(&output, 3, "because the replay differs");
-    assert_eq!(read_disk_loss_counts(workspace), [0; 9], "{}", get_text(&output));
+    assert_eq!(read_disk_loss_counts(workspace), expected_counts, "{}", get_text(&output));
     let summary = workspace.open_run().read_summary().unwrap();
     assert!(summary.promises.iter().all(|(_, promise)| promise.violation_count == 0), "{summary}");
     output

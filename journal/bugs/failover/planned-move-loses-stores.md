@@ -40,16 +40,29 @@ elsewhere: it had no earlier writes with which to compare that replay.
 **The fourth fix.** A host that restarted between the failed replay and the recovery had no rebuilder, served no shards, and may change no file until a generation admits it.
 Such a generation now comes first: a replay whose `Start` lists the failure. Its hosts only prepare it, and the coordinator begins the restart once all have. The log keeps the failure,
 so the difference outlasts a restart of every process. At most three follow each other, since the preparation may be what ends the host.
-It discards, moves and adopts no store. If any store is absent, older than recorded or without the checkpoint, or if too few shards remain, the restart follows at once, as before.
+It discards, moves and adopts no store. If too few shards remain, the restart follows at once.
 It costs one more generation, and no format changed.
 
 `moved_stores_are_rebuilt_if_their_host_restarts_between_a_failed_replay_and_the_restart` was expected to fail, and passes with its assertion unchanged. Three new scenarios guard the failure's
 survival, the bound and the old copy. The simulation's checker takes an admission as the reason for the restart, and requires a failed replay before it and no real replay after it.
 `move_reversal::moved_stores_are_rebuilt_although_their_host_restarts_after_the_difference` runs real hosts. It timed out with the program from before the fix, and passed 20 of 20 times with it under load.
 
+**The fifth fix.** The fourth one allowed no admission beside a lost store, because a host stamped every store in it, and listing the loss would have made that final.
+An admission now lists no loss and stamps no store. The evidence against an invalid store (stamps, records, flush positions) thus stays, and the restart validates each store again.
+If a store is lost, the coordinator first counts the losses as if every rebuild were finished. Above the limit it refuses without an admission, so that no file changes.
+It costs one more query of the faulty validators, and no format changed.
+
+`moved_stores_are_rebuilt_if_their_host_restarts_and_another_store_is_lost` was expected to fail, and passes with its assertion unchanged. Three new scenarios guard an old or damaged store,
+a restore after a refusal, and the refusal without an admission. `move_reversal::only_the_absent_one_of_the_moved_stores_is_lost_if_their_host_restarts_after_the_difference` runs real hosts.
+It timed out with the program from before the fix. With hosts that still stamp their stores in the admission, it ends with a violation of agreement.
+The simulation's hosts stamp no store in an admission either, so its checker no longer asserts that a node could start from each store at that point. It asserts that at the restart, as before,
+and still that an admission discards, moves and adopts nothing. Seeds 0 to 79,999 of both sets of random histories pass, except for
+the elastic seed 64,846. That fails with or without this fix, in a standby's wait for a majority of the log. Those histories hardly ever have an admission, so
+`random_failures_around_an_admission_beside_an_invalid_store_keep_every_property` draws failures around one. Its seeds 0 to 39,999 pass, and 27,988 of them have an admission.
+
 **What remains.** A store whose rebuild cannot be finished counts as lost, as [the limits](../../../docs/internals/supervisor.md#limits) say. So does one whose node a failover moves to its previous host.
-So does one on a restarted host while another store is lost, because an admission would make that loss final before the restart has been allowed.
-`moved_stores_are_rebuilt_if_their_host_restarts_and_another_store_is_lost` is expected to fail.
+So does one on a restarted host while another host is lost or a store is from another timeline. An admission would exclude that host for good, or replace the log of that timeline,
+although the restart may still be refused. No fix of that was tried. `moved_stores_are_rebuilt_if_their_host_restarts_and_another_host_is_lost` is expected to fail.
 If the log of every host and of the coordinator is restored to before the entry, but later stores are kept, nodes can return to stores that lack the flushes up to the bound. That is a restore of most voters, and no test has it.
 
 **Tests.** `restart_after_a_planned_move_whose_replay_differs_loses_no_store`, `restart_after_a_departure_whose_replay_differs_loses_no_store` and

@@ -58,6 +58,8 @@ pub(crate) enum Phase {
     Sealing,
     /// This host has committed entries that `log` lacks.
     Fetching(Address),
+    /// A store is lost, so an admission-only generation needs a restart that can follow it.
+    CountingLossesForAdmission,
     VerifyingCheckpoint,
     /// A replay has failed, and the hosts complete the stores that the restart would otherwise count as lost.
     FinishingRebuilds,
@@ -180,6 +182,15 @@ impl Attempt {
             {
                 self.verifications.insert(Party::Coordinator, Verification { intact_parts, mismatched_nodes });
                 self.prepare_replay(replica, settings)?;
+            }
+            (Input::FaultyValidators { generation, validators }, Phase::CountingLossesForAdmission)
+                if generation == replica.generation =>
+            {
+                let can_restart = self.assessment.can_restart_after_rebuilds(&replica.settings, &validators);
+                match self.deferred_restart.take_if(|_| !can_restart) {
+                    Some(cause) => self.prepare_restart(replica, cause)?,
+                    None => self.request_verifications(replica),
+                }
             }
             (Input::FaultyValidators { generation, validators }, Phase::ListingFaultyValidators)
                 if generation == replica.generation =>
@@ -359,14 +370,32 @@ impl Attempt {
         match checkpoint {
             Ok(checkpoint) => {
                 self.assessment.check_timeline(&replica.settings).map_err(Abort::Refused)?;
-                self.checkpoint.clone_from(&checkpoint);
-                let generation = replica.generation;
-                replica.outputs.push(Output::VerifyCheckpoint { generation, checkpoint, nodes: BTreeSet::new() });
-                self.enter_phase(replica, Phase::VerifyingCheckpoint);
+                self.checkpoint = checkpoint;
+                if self.deferred_restart.is_some() && !self.assessment.losses.is_empty() {
+                    self.request_faulty_validators(replica, Phase::CountingLossesForAdmission);
+                } else {
+                    self.request_verifications(replica);
+                }
             }
             Err(cause) => self.prepare_restart(replica, cause)?,
         }
         Ok(())
+    }
+
+    fn request_verifications(&mut self, replica: &mut Replica) {
+        let (generation, checkpoint) = (replica.generation, self.checkpoint.clone());
+        replica.outputs.push(Output::VerifyCheckpoint { generation, checkpoint, nodes: BTreeSet::new() });
+        self.enter_phase(replica, Phase::VerifyingCheckpoint);
+    }
+
+    /// `phase` handles the answer.
+    fn request_faulty_validators(&mut self, replica: &mut Replica, phase: Phase) {
+        let get_input = |entry: &Entry| if let Entry::Input(input) = entry { Some(input.clone()) } else { None };
+        let mut pending_inputs = self.pending_inputs.clone();
+        pending_inputs.extend(replica.iter_proposals().filter_map(get_input));
+        let (generation, time) = (replica.generation, self.assessment.start_time);
+        replica.outputs.push(Output::ListFaultyValidators { generation, time, pending_inputs });
+        self.phase = phase;
     }
 
     /// Continues once the members and the coordinator have verified the checkpoint.
@@ -374,13 +403,16 @@ impl Attempt {
         let Some(settings) = settings.replay.as_ref().filter(|_| self.verifications.len() > self.members.len()) else {
             return Ok(());
         };
-        let has_mismatch = self.verifications.values().any(|it| !it.mismatched_nodes.is_empty());
+        let mismatched_nodes =
+            BTreeSet::from_iter(self.verifications.values().flat_map(|it| &it.mismatched_nodes).copied());
         if self.placement.is_planned
-            && (has_mismatch || !self.assessment.plan_moves(&replica.settings, &self.placement))
+            && (!mismatched_nodes.is_empty() || !self.assessment.plan_moves(&replica.settings, &self.placement))
         {
             return Err(Abort::Unplanned);
         }
-        if let Some(cause) = self.deferred_restart.take_if(|_| has_mismatch) {
+        if let Some(cause) =
+            self.deferred_restart.take_if(|_| !mismatched_nodes.is_subset(&self.assessment.list_lost_nodes()))
+        {
             return self.prepare_restart(replica, cause);
         }
         let Some(sources) = self.assessment.plan_replay(&self.checkpoint, &self.verifications, settings) else {
@@ -421,12 +453,7 @@ impl Attempt {
         self.assessment.plan_restart(cause);
         self.phase = Phase::AwaitingLeaseExpiry;
         if self.assessment.needs_count(&replica.settings) {
-            let get_input = |entry: &Entry| if let Entry::Input(input) = entry { Some(input.clone()) } else { None };
-            let mut pending_inputs = std::mem::take(&mut self.pending_inputs);
-            pending_inputs.extend(replica.iter_proposals().filter_map(get_input));
-            let (generation, time) = (replica.generation, self.assessment.start_time);
-            replica.outputs.push(Output::ListFaultyValidators { generation, time, pending_inputs });
-            self.phase = Phase::ListingFaultyValidators;
+            self.request_faulty_validators(replica, Phase::ListingFaultyValidators);
         }
         Ok(())
     }

@@ -90,7 +90,7 @@ impl Start {
     }
 
     /// Returns whether it follows a failed replay, and only admits restarted hosts for the rebuild that precedes the restart.
-    /// The hosts prepare its replay, but no node runs it.
+    /// The hosts load its checkpoint, but no node runs. They must stamp no store, because `losses` omits the invalid ones.
     pub fn is_admission_only(&self) -> bool {
         self.get_replay().is_some() && self.failures.iter().any(Failure::excludes_replay)
     }

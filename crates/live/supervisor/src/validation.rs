@@ -72,6 +72,8 @@ pub(crate) struct Assessment {
     pub finishable_rebuilds: BTreeMap<HostIndex, BTreeSet<NodeId>>,
     /// Whether such a rebuild involves a process that no generation has admitted. That neither writes nor serves shards.
     needs_admission: bool,
+    /// Those of `incomplete_nodes` that only lack archives, whether their host is admitted or not.
+    rebuildable_nodes: BTreeSet<NodeId>,
     /// If no node runs: those whose stores have neither the last block that a store or the log shows as committed, nor
     /// a lock on it.
     lagging_nodes: BTreeSet<NodeId>,
@@ -161,6 +163,7 @@ impl Assessment {
                 let lacks_flushes = state.is_store_incomplete(node, store.checkpoint_time);
                 assessment.incomplete_nodes.extend((store.is_rebuilding || lacks_flushes).then_some(node));
                 if store.is_rebuilding && !lacks_flushes && loss.is_none() {
+                    assessment.rebuildable_nodes.insert(node);
                     assessment.needs_admission |= hosts.values().any(|host| !host.has_started);
                     if host.has_started {
                         assessment.finishable_rebuilds.entry(host_index).or_default().insert(node);
@@ -267,7 +270,7 @@ impl Assessment {
         hosts.all(|host| self.members.contains(host))
     }
 
-    fn list_lost_nodes(&self) -> BTreeSet<NodeId> {
+    pub fn list_lost_nodes(&self) -> BTreeSet<NodeId> {
         self.losses.values().flat_map(BTreeMap::keys).copied().collect()
     }
 
@@ -312,15 +315,26 @@ impl Assessment {
     }
 
     /// Returns the checkpoint of an [admission-only](Start::is_admission_only) generation, if one should precede the restart for
-    /// `cause`. Such a generation discards and moves no store, because the restart may still be refused.
+    /// `cause`. Such a generation discards, moves and stamps no store, because the restart may still be refused.
     pub fn select_admission_checkpoint(&self, state: &LogState, cause: &RestartCause) -> Option<Checkpoint> {
         let is_needed =
             self.needs_admission && matches!(cause, RestartCause::ReplayDiffers(_) | RestartCause::ReplayFailed(_));
-        let is_allowed = self.losses.is_empty()
+        // A host with a foreign store may have the log of that timeline, which the admission would replace.
+        let is_allowed = self.losses.values().flatten().all(|(_, cause)| *cause != LossCause::Foreign)
             && self.moves.is_empty()
             && !state.has_reversible_moves()
             && state.lineage.iter_trailing_admissions().count() < MAX_ADMISSION_COUNT;
         state.checkpoint.clone().filter(|_| is_needed && is_allowed)
+    }
+
+    /// Returns whether a restart would keep the fault model if every rebuild were finished. Otherwise no admission precedes
+    /// its refusal, which must change no file.
+    pub fn can_restart_after_rebuilds(&self, settings: &Settings, faulty_validators: &BTreeSet<NodeId>) -> bool {
+        let mut unusable_nodes = &self.incomplete_nodes - &self.rebuildable_nodes;
+        unusable_nodes.extend(faulty_validators.iter().chain(&self.unrepaired_nodes).chain(&self.uncommitted_nodes));
+        unusable_nodes.extend(self.list_lost_nodes());
+        settings.sum_stake(&unusable_nodes) + self.count_unrecorded_losses(settings, &unusable_nodes)
+            < settings.get_witness_threshold()
     }
 
     /// Fails if a third of the validators have run in unknown generations. Every log may then be an old copy, and a replay
@@ -358,7 +372,11 @@ impl Assessment {
         }
 
         let mismatched_nodes = BTreeSet::from_iter(verifications.values().flat_map(|it| &it.mismatched_nodes).copied());
-        let outdated_nodes = &self.outdated_nodes - &mismatched_nodes;
+        let mut outdated_nodes = &self.outdated_nodes - &mismatched_nodes;
+        if self.failures.iter().any(Failure::excludes_replay) {
+            // No node runs the replay of an admission-only generation, so it completes no store.
+            outdated_nodes.clear();
+        }
         self.remove_losses(|node, _| outdated_nodes.contains(&node));
         mismatched_nodes.into_iter().for_each(|node| self.add_loss(node, LossCause::Mismatched));
         self.mode = StartMode::Replay(Replay {
@@ -441,7 +459,7 @@ impl Assessment {
         let is_replay = matches!(self.mode, StartMode::Replay(_));
         placement.previous_stores.retain(|node, store| is_replay && new_hosts.get(node) != Some(&store.host));
         placement.occupied_ports.retain(|host, ports| !ports.is_empty() && new_hosts.values().any(|it| it == host));
-        Start {
+        let mut start = Start {
             placement,
             time: self.start_time,
             restarted_hosts: self.restarted_hosts.clone(),
@@ -450,6 +468,11 @@ impl Assessment {
             failures: self.failures.clone(),
             mode: self.mode.clone(),
             saved_slot: Some(self.saved_slot),
+        };
+        if start.is_admission_only() {
+            // The restart validates the stores again. If it is refused, the operator can still restore them.
+            start.losses.clear();
         }
+        start
     }
 }

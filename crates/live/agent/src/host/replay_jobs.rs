@@ -134,7 +134,8 @@ impl JobContext {
         let replay = start.get_replay().context("the generation has no replay")?;
         let (checkpoint, node_hosts) = (replay.checkpoint.id, lineage.list_node_hosts_at(replay.checkpoint.id));
         let preparation = self.load_checkpoint(lineage, nodes)?;
-        if !matches!(preparation, Preparation::Ready(..)) {
+        // A stamp would make an invalid store valid, and an admission-only generation does not list those.
+        if !matches!(preparation, Preparation::Ready(..)) || start.is_admission_only() {
             return Ok(preparation);
         }
         self.isolate_moved_nodes(lineage, checkpoint.generation)?;

@@ -43,7 +43,7 @@ impl Takeover<'_> {
         let stamped_in =
             stores.get_report(node).map_or_else(|| stores.read_generation(node), |it| Ok(it.version.generation))?;
         let is_applied = stamped_in >= lost_in && self.lineage.generations.iter().any(|(it, _)| it.id == stamped_in);
-        let adoption = generations.find(|(_, restart)| restart.restarted_hosts.contains(host_index));
+        let adoption = generations.find(|(_, it)| it.restarted_hosts.contains(host_index) && !it.is_admission_only());
         Ok((!is_applied).then(|| (cause, adoption.map(|(generation, _)| generation.id).unwrap_or_default())))
     }
 

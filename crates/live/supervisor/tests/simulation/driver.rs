@@ -304,6 +304,11 @@ fn start_nodes(world: &mut World, index: usize, lineage: &Lineage) {
     process.running_nodes.retain(|node| nodes.contains(node));
     let part_owners = lineage.list_node_hosts_at(checkpoint.unwrap_or_default());
     for node in nodes {
+        let holders = replay.and_then(|it| it.holders.get(&Party::Host(part_owners[node.as_usize()])));
+        assert!(holders.is_none_or(|it| it.contains(&Party::Host(index))), "the part of node {node} is not fetched");
+        if process.is_admission_only {
+            continue;
+        }
         // A host may start its nodes after they have moved.
         let is_current = world.checker.lineage.node_hosts[node.as_usize()] == index;
         let (store, is_lost) = (disk.stores.entry(node).or_default(), restart.losses.contains_key(&node));
@@ -317,11 +322,6 @@ fn start_nodes(world: &mut World, index: usize, lineage: &Lineage) {
         if let Some(replay) = replay {
             store.is_incomplete |=
                 restart.time > ProtocolTime::ZERO && (is_lost || replay.outdated_nodes.contains(&node));
-            let holders = replay.holders.get(&Party::Host(part_owners[node.as_usize()]));
-            assert!(
-                holders.is_none_or(|it| it.contains(&Party::Host(index))),
-                "the part of node {node} is not fetched"
-            );
         } else if is_current {
             world.model_stores.insert(node, *store);
             world.defect = None;

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use rayon::prelude::*;
 use slotsim_supervisor::{Cause, GenerationId, Input, JoinedHost, LossCause, WITNESS_TIMEOUT};
 use slotsim_types::NodeId;
 
 use crate::checker::Excess;
 use crate::driver::{run_step, run_ticks};
 use crate::elasticity::{request_join, request_leave};
-use crate::history::{Outcome, wait_for_outcome};
+use crate::failures::{FAILURES, inject_failure};
+use crate::history::{Outcome, end_failures, wait_for_outcome};
 use crate::machine::{Disk, Store};
 use crate::scripting::*;
 use crate::world::{Defect, Mode, World};
@@ -323,13 +325,97 @@ fn start_run_that_needs_an_admission() -> World {
     world
 }
 
-/// An admission would make the other loss final, although the restart may still be refused.
 #[test]
-#[should_panic(expected = "the moved stores count as lost")]
 fn moved_stores_are_rebuilt_if_their_host_restarts_and_another_store_is_lost() {
     let mut world = start_run_that_needs_an_admission();
     let node = world.machines[3].disk.stores.pop_last().unwrap().0;
     assert!(assert_running(&mut world).losses.keys().eq([&node]), "the moved stores count as lost");
+}
+
+#[test]
+fn old_or_damaged_store_counts_as_lost_after_an_admission() {
+    for cause in [LossCause::Outdated, LossCause::Damaged] {
+        let mut world = start_run_that_needs_an_admission();
+        let (&node, store) = world.machines[2].disk.stores.iter_mut().next().unwrap();
+        match cause {
+            LossCause::Outdated => store.report.version = Default::default(),
+            _ => store.report.is_damaged = true,
+        }
+        world.start_process(2);
+        run_until(&mut world, |world| world.checker.lineage.is_admission_only());
+        assert_eq!(assert_running(&mut world).losses, [(node, cause)].into());
+    }
+}
+
+#[test]
+fn stores_can_be_restored_if_the_restart_after_an_admission_is_refused() {
+    let mut world = start_run_that_needs_an_admission();
+    world.checker.recoveries.byzantine_validators = (0..2).map(NodeId).collect();
+    world.has_too_few_shards = true;
+    let (node, store) = world.machines[3].disk.stores.pop_last().unwrap();
+    run_until(&mut world, |world| world.checker.lineage.is_admission_only());
+    assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { count: 8, .. }));
+    world.machines[3].disk.stores.insert(node, store);
+    world.has_too_few_shards = false;
+    restart_machines(&mut world, 0..=4);
+    assert_eq!(assert_running(&mut world).losses, BTreeMap::new());
+}
+
+#[test]
+fn no_admission_precedes_a_restart_that_the_lost_stores_rule_out() {
+    let mut world = start_run_that_needs_an_admission();
+    world.checker.recoveries.byzantine_validators = (0..7).map(NodeId).collect();
+    world.machines[3].disk.stores.pop_last();
+    assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { .. }));
+    assert!(!world.checker.lineage.is_admission_only());
+}
+
+/// The other random histories hardly ever need an admission.
+#[test]
+fn random_failures_around_an_admission_beside_an_invalid_store_keep_every_property() {
+    let run_seed = |seed| {
+        let mut world = start_run_that_needs_an_admission();
+        let (mut backups, mut rng) = (vec![world.copy_disks()], fastrand::Rng::with_seed(seed));
+        world.rng = rng.fork();
+        let node = NodeId(rng.u32(..24));
+        let host = world.checker.lineage.node_hosts[node.as_usize()];
+        let stores = &mut world.machines[host].disk.stores;
+        match rng.u8(..3) {
+            0 => _ = stores.remove(&node),
+            1 => stores.get_mut(&node).unwrap().report.version = Default::default(),
+            _ => stores.get_mut(&node).unwrap().report.is_damaged = true,
+        }
+        world.start_process(host);
+        for _ in 0..rng.u8(..4) {
+            (0..rng.u8(..40)).for_each(|_| run_step(&mut world));
+            backups.push(world.copy_disks());
+            inject_failure(&mut world, rng.choice(FAILURES).unwrap(), &backups);
+        }
+        end_failures(&mut world);
+        wait_for_outcome(&mut world);
+        world.checker.lineage.generations.iter().any(|(_, start)| start.is_admission_only())
+    };
+    let has_admission = |&seed: &u64| {
+        std::panic::catch_unwind(|| run_seed(seed))
+            .unwrap_or_else(|_| panic!("repeat the failed history with SEEDS={seed}..{}", seed + 1))
+    };
+    let count = crate::SEEDS.clone().into_par_iter().filter(has_admission).count();
+    println!("{count} histories have an admission");
+    assert!(crate::is_traced() || 2 * count > crate::SEEDS.clone().count(), "too few histories have an admission");
+}
+
+/// A generation without host 2 excludes it for good, although the restart may still be refused.
+#[test]
+#[should_panic(expected = "the moved stores count as lost")]
+fn moved_stores_are_rebuilt_if_their_host_restarts_and_another_host_is_lost() {
+    let mut world = start_run_that_needs_an_admission();
+    world.machines[2].stalled_until = u64::MAX;
+    let outcome = wait_for_outcome(&mut world);
+    let is_incomplete = |losses: &BTreeMap<_, _>| losses.values().any(|cause| *cause == LossCause::Incomplete);
+    if let Some(Cause::TooManyLosses { losses, .. }) = &world.cause {
+        assert!(!losses.values().any(is_incomplete), "the moved stores count as lost");
+    }
+    assert_eq!(outcome, Outcome::Running);
 }
 
 #[test]

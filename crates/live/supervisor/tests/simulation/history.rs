@@ -281,7 +281,7 @@ pub fn submit_input(world: &mut World, index: usize) {
     }
 }
 
-fn end_failures(world: &mut World) {
+pub fn end_failures(world: &mut World) {
     (world.loss_probability, world.healed_at) = (0.0, world.step);
     world.cut_until.iter_mut().for_each(|ends| ends.fill(0));
     for machine in &mut world.machines {

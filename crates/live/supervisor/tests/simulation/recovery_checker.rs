@@ -183,7 +183,8 @@ impl RecoveryChecker {
                 continue;
             };
             let (store, replay) = (snapshot.disk.stores.get(&node).copied().unwrap_or_default(), start.get_replay());
-            if loss == Some(&LossCause::Moved) {
+            // An admission neither opens nor stamps a store, so the restart that follows finds each one unchanged.
+            if loss == Some(&LossCause::Moved) || start.is_admission_only() {
                 continue;
             } else if loss.is_some() {
                 // Only a checkpoint proves that a replay has ended.
