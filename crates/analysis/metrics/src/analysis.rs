@@ -268,6 +268,7 @@ impl Analysis {
     fn add_row(&mut self, slot: Slot, verdict: OutcomeVerdict) {
         self.stalls.revise_batch_cause(&self.checker.run, &self.activities, slot);
         let (run, mut activity) = (&self.checker.run, self.activities.take_activity(slot));
+        self.activities.clock_steps.prune_steps(run.config.get_slot_start(slot));
         if slot.0 > run.slot_count {
             return;
         }

@@ -5,7 +5,7 @@ use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, Config, Nanos, NodeId, ProtocolTime, Slot};
 use std::collections::{BTreeMap, VecDeque};
 
-/// The latest steps of a clock that are kept.
+/// The steps of a clock that are kept from before the slot of the latest final row. Every later step is kept.
 const MAX_STEP_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Saveable)]
@@ -31,8 +31,14 @@ impl ClockSteps {
                     None => steps.back().map_or(0, |step| step.new_offset),
                 };
                 steps.push_back(ClockStep { time, old_offset, new_offset });
-                steps.drain(..steps.len().saturating_sub(MAX_STEP_COUNT));
             }
+        }
+    }
+
+    /// Drops all but [`MAX_STEP_COUNT`] of each clock's steps before the true time `time`.
+    pub fn prune_steps(&mut self, time: ProtocolTime) {
+        for steps in self.steps.values_mut().filter(|steps| steps.len() > MAX_STEP_COUNT) {
+            steps.drain(..steps.partition_point(|step| step.time < time).saturating_sub(MAX_STEP_COUNT));
         }
     }
 
@@ -118,5 +124,28 @@ impl ClockSteps {
             offset = step.new_offset;
         }
         Some(offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn steps_are_kept_until_the_rows_of_their_slots_are_final() {
+        let (config, builder) = (Config::new_uniform(4, 1), NodeId(4));
+        let mut clock_steps = ClockSteps::default();
+        for slot in 30..1000 {
+            let offset = -config.timing.slot_duration * (20 + slot as Nanos % 2);
+            clock_steps.add_changes(&vec![(config.get_slot_start(Slot(slot)), offset, Bitmap::from_iter([builder]))]);
+        }
+        for (slot, expected) in [(18, false), (40, true), (900, true)] {
+            clock_steps.prune_steps(config.get_slot_start(Slot(slot)));
+            assert_eq!(
+                clock_steps.is_slot_unsynchronized(&config, Slot(slot), NodeId(0), &Bitmap::default()),
+                expected
+            );
+        }
+        assert_eq!(clock_steps.steps[&builder].len(), MAX_STEP_COUNT + 100);
     }
 }
