@@ -319,6 +319,20 @@ fn proposer_with_early_samples_waits_for_a_proven_bid() {
     assert_eq!(run_slots(cluster), "PPPPP");
 }
 
+/// A4: five validators are `timely`, the payload reaches the proposer after the deadline, and the `noop` bids overtake the
+/// `proven` ones.
+#[test]
+fn proposer_with_a_late_payload_waits_for_the_proven_bids() {
+    let proposer = Config::new_uniform(VALIDATOR_COUNT, 3).get_scheduled_proposer(Slot(4));
+    let timely_count = 5 + u32::from(proposer.0 <= 5);
+    let cluster = create_delayed_cluster(Availability::Full, move |now, _, to, message| match message {
+        Message::Bid(bid) if bid.header.slot == Slot(4) && bid.header.parent_proof.is_some() => Some(50 * MILLISECOND),
+        _ if to == proposer && is_payload_data_of(message, 3) => Some(get_delay_past_deadline(now)),
+        _ => Some(split_views(timely_count, now, to, message)),
+    });
+    assert_eq!(run_slots(cluster), "PPPPP");
+}
+
 /// A2: four validators get their shards and samples early, but only three of them serve theirs. A second builder gets
 /// the payload, bids `proven`, and withholds it too.
 #[test]

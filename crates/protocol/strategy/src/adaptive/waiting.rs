@@ -2,7 +2,6 @@
 
 use super::data::{
     can_quorum_have_proof, can_quorum_have_shards, has_half_timely_observers, is_conclusive_with_own_view,
-    is_half_timely,
 };
 use super::{fallback::can_fall_back, ranking::Support};
 use crate::proposer::ParentStatus;
@@ -39,11 +38,10 @@ pub fn get_waiting_time(parent: &ParentStatus, support: Support) -> Nanos {
 
 /// Returns whether `proven` lacks only a bid, or the proposer's rebuild, to outrank `late` evidence.
 fn lacks_only_shard_source(parent: &ParentStatus) -> bool {
-    // A slow hop can keep the proposer's own arrival from being early, and a `noop` bid can overtake its `proven` one.
+    // Even a late arrival suffices once every bidder has bid `proven`, and a `noop` bid can overtake its `proven` one.
     let is_timely = parent.own_view == View::Timely;
-    let is_payload_distributed = parent.arrivals.payload.is_some() && is_half_timely(parent);
     parent.has_timely_evidence
-        && (is_timely || is_payload_distributed || parent.is_payload_early() || is_conclusive_with_own_view(parent))
+        && (is_timely || parent.arrivals.payload.is_some() || is_conclusive_with_own_view(parent))
         && can_quorum_have_proof(parent)
 }
 
