@@ -2,7 +2,10 @@
 
 use crate::support::*;
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Message, NodeId, derive_random};
+use slotsim_types::{
+    Announcement, Config, MILLISECOND, Message, NodeId, ObservationMode, Slot, StatementKind, derive_random,
+};
+use std::sync::mpsc;
 
 #[test]
 fn exactly_a_quorum_loses_only_the_slots_of_absent_proposers() {
@@ -28,8 +31,7 @@ fn relays_that_acknowledge_and_forward_nothing_cost_no_slot() {
     let mut cluster = create_cluster(49, 2);
     let config = cluster.protocol.config.clone();
     drop_messages(&mut cluster, move |slot, from, _, message| {
-        let is_proposer =
-            [slot, slot + 1].iter().any(|&slot| config.get_scheduled_proposer(slotsim_types::Slot(slot)) == from);
+        let is_proposer = [slot, slot + 1].iter().any(|&slot| config.get_scheduled_proposer(Slot(slot)) == from);
         from.0 < 16
             && !is_proposer
             && matches!(message, Message::Announcement(_) | Message::Aggregate(_) | Message::Attestation(_))
@@ -53,5 +55,43 @@ fn only_a_side_with_a_quorum_saves_and_memory_stays_bounded() {
         assert!(list_nodes(&cluster).iter().all(|&node| cluster.get_status(node).buffered_item_count < 50));
         cluster.run_until_slot(209);
         assert_agreement(&cluster, &list_nodes(&cluster), 207);
+    }
+}
+
+/// A slow relay forwards a request of slot 3, and then the block of slot 4, just before the deadline of slot 4.
+#[test]
+fn late_solicitations_do_not_redirect_an_observation() {
+    let find_observation_relay = |has_slow_relay: bool, member: NodeId, slow_relay: NodeId| {
+        let config = Config { observation_mode: ObservationMode::Always, ..Config::new_uniform(16, 2) };
+        let mut cluster = create_configured_cluster(config.clone());
+        let (sender, relays) = mpsc::channel();
+        drop_messages(&mut cluster, move |_, from, to, message| {
+            if let Message::Attestation(attestation) = message
+                && matches!(attestation.statement.kind, StatementKind::Observation(_))
+                && (from, attestation.statement.slot) == (member, Slot(4))
+            {
+                sender.send(to).unwrap();
+            }
+            from == slow_relay
+        });
+        cluster.run_until(config.get_observation_deadline(Slot(4)) - MILLISECOND);
+        if has_slow_relay {
+            let block = find_proposed_block(&cluster, 4);
+            for announcement in [Announcement::ObservationRequest(Slot(3)), Announcement::Block(block)] {
+                cluster.deliver_message(member, slow_relay, Message::Announcement(announcement));
+            }
+        }
+        cluster.run_until_slot(5);
+        relays.try_recv().unwrap_or(member)
+    };
+    let cluster = create_cluster(16, 2);
+    let non_proposers = list_non_proposers(&cluster, 1..=5);
+    let slow_relay = non_proposers[0];
+    let groups = cluster.protocol.config.list_validator_groups();
+    let members = groups.iter().find(|members| members.contains(&slow_relay)).unwrap();
+    for &member in members.iter().filter(|&&node| node != slow_relay) {
+        let expected = find_observation_relay(false, member, slow_relay);
+        assert_ne!(expected, slow_relay);
+        assert_eq!(find_observation_relay(true, member, slow_relay), expected, "member {member}");
     }
 }

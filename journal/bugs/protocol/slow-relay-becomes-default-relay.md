@@ -1,0 +1,15 @@
+# A slow relay's late messages redirected its group's observations to it
+
+**Found by.** The fuzzer, in seed 4005495.
+
+**Symptom.** An honest block became a no-op with the reason `payload-late`, although seven of eight validators were `timely`.
+
+**Cause.** A validator sends an unsolicited observation to the first relay that solicited it in that slot. Any solicitation for another slot reset that choice. The validator outside the delay bound
+forwarded a request of slot 40 during slot 41, and later the block of slot 41, and so became the relay of three `timely` observations. Its own observation completed the liars' `late` evidence.
+The proposer requested the three again, and they arrived 150 ms after its wait had ended.
+
+**Fix.** A solicitation for an earlier slot does not replace the relay of the current slot.
+
+**Tests.** `late_solicitations_do_not_redirect_an_observation` and the case `slow-relay-becomes-default-relay`. Both fail without the fix.
+
+**Cost.** None is known. If the first relay of a slot is itself slow, the [retry can still be too late](timely-observations-miss-proposal.md).
