@@ -16,5 +16,8 @@ Under `scheduled`, the first candidate is the row's proposer, so nothing changes
 **Test.** `takeover_excuses_a_slot_only_if_its_first_candidate_and_the_previous_proposer_are_byzantine` has the case, which failed before. It still fails if either validator counts as honest.
 
 **Second reading.** An independent test, by a model, agreed that the expectation was false, and traced the signers in 1,500 variants. All seven excused slots were takeovers, and so were two with the reason `prevotes-late`,
-which still failed. That reason now counts too, and the candidate must have a Byzantine fault instead of only being excluded. A row does not name the signer of a lost block, so that is still not checked.
+which still failed. That reason now counts too, and the candidate must have a Byzantine fault instead of only being excluded.
 The manual's condition of progress now names the first candidate, which is a weaker promise than before.
+
+**The signer.** The excuse also covered an honest proposer's lost block, because a row does not name the signer. The fuzzer now runs such a case again, and requires that the first candidate
+signed the slot's block with the most prevoting stake. `takeover_excuses_no_block_of_an_honest_signer` alters the rows to orphan an honest block, and failed before.

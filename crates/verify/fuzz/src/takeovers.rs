@@ -5,7 +5,9 @@ use crate::requirement::Requirement;
 use slotsim_results::{Reason, SlotRow};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Digest, Slot};
+use slotsim_types::{Bitmap, BlockRef, Digest, Event, NodeId, Slot, StatementKind};
+use slotsim_virtual::{RunOptions, run_in_memory};
+use std::collections::BTreeMap;
 
 /// Returns `rows` with the first candidate as the proposer of each such slot.
 ///
@@ -24,10 +26,28 @@ pub fn assign_takeovers(text: &str, requirement: &Requirement, rows: &[SlotRow])
             // `excluded` also has honest validators that are down.
             if requirement.excluded.contains(&candidate.0)
                 && scenario.get_fault_schedule().is_byzantine_validator(candidate)
+                && find_leading_signer(&scenario, Slot(row.slot))? == Some(candidate)
             {
                 row.proposer = candidate.0;
             }
         }
     }
     Ok(assigned_rows)
+}
+
+/// Returns the signer of the block of `slot` whose prevoters have the most stake. No row names it, so `scenario` runs again.
+fn find_leading_signer(scenario: &Scenario, slot: Slot) -> Result<Option<NodeId>, Failure> {
+    let (mut signers, mut prevoters) = (BTreeMap::new(), BTreeMap::<BlockRef, Bitmap>::new());
+    let mut observer = |node, _, event: &Event| match event {
+        Event::Proposed(block) if block.slot == slot => _ = signers.insert(block.get_ref(), node),
+        Event::Attested(statement) if (statement.kind, statement.slot) == (StatementKind::Prevote, slot) => {
+            _ = prevoters.entry(statement.block).or_default().insert(node)
+        }
+        _ => {}
+    };
+    let options = RunOptions { observer: Some(&mut observer), ..RunOptions::default() };
+    run_in_memory(scenario, options).map_err(reject_case)?;
+    let config = scenario.create_config(Digest::default());
+    let leading_block = prevoters.iter().max_by_key(|(_, validators)| config.sum_stake(validators));
+    Ok(leading_block.and_then(|(block, _)| signers.get(block).copied()))
 }
