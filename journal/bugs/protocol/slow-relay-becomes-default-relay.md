@@ -12,4 +12,8 @@ The proposer requested the three again, and they arrived 150 ms after its wait h
 
 **Tests.** `late_solicitations_do_not_redirect_an_observation` and the case `slow-relay-becomes-default-relay`. Both fail without the fix.
 
+**Replaced tests.** Three of the four cases of [false observers beside a slow validator](../../decisions/limits-and-findings.md) lose no slot with this fix and
+[the proposer's longer wait](noop-bid-overtakes-at-late-proposer.md). Two tests of `limits.rs` required those losses. `former_limit_cases_pass_every_check_of_the_fuzzer` has the same cases
+and controls, and requires the whole case to pass. The fourth case still shows the limit.
+
 **Cost.** None is known. If the first relay of a slot is itself slow, the [retry can still be too late](timely-observations-miss-proposal.md).

@@ -12,6 +12,7 @@ waited for the outstanding observations (A4) but never requested them, because a
 **Where else.** That also covers a relay that is down or withholds. The fuzzer again draws a delay that includes observations, in half of its cases with a slow validator. The 1,518 cases
 with a slow validator among seeds 0 to 39,999 pass, seed 745 included.
 
-**Test.** The case `slow-relay-delays-observations` fails without the fix. Its mutant is `a4-observation-retry`.
+**Test.** The case `slow-relay-delays-observations` failed without the fix, until [a later one](slow-relay-becomes-default-relay.md) kept its observations from that relay.
+`proposer_with_early_data_requests_timely_observations_again` catches the mutant `a4-observation-retry`.
 
 **Cost.** More requests for observations in slots that have `late` evidence against early data.

@@ -372,6 +372,23 @@ fn proposer_with_early_data_waits_for_timely_observations() {
     assert_eq!(run_slots(cluster), "PPPPP");
 }
 
+/// A4: `late` evidence forms, and the first aggregates of the `timely` observations are lost.
+#[test]
+fn proposer_with_early_data_requests_timely_observations_again() {
+    let proposer = Config::new_uniform(VALIDATOR_COUNT, 3).get_scheduled_proposer(Slot(4));
+    let cluster = create_delayed_cluster(Availability::Full, move |now, _, to, message| match message {
+        Message::Aggregate(aggregate)
+            if (aggregate.statement.slot, aggregate.statement.kind.get_view()) == (Slot(3), Some(View::Timely))
+                && now < SLOT_3_DEADLINE + 50 * MILLISECOND =>
+        {
+            None
+        }
+        _ if to != proposer && is_proof_of(message, 3) => Some(split_views(6, now, to, message)),
+        _ => Some(LATENCY - HOP_DELAY),
+    });
+    assert_eq!(run_slots(cluster), "PPPPP");
+}
+
 /// A5: Q validators are `timely`, but one of them does not prevote, and no unserved validator's own request is answered.
 #[test]
 fn builders_push_shards_despite_conclusive_evidence() {
