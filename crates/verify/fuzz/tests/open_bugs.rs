@@ -1,23 +1,19 @@
-//! Fuzz cases that still fail. See journal/bugs/protocol/three-fuzz-seeds-fail.md.
+//! Fuzz cases that still fail.
 
 fn assert_case_passes(text: &str) {
     slotsim_fuzz::check_case(text).unwrap_or_else(|failure| panic!("{failure}"));
 }
 
+/// See journal/bugs/gossip-and-links/non-forwarding-relays-delay-payload.md.
 #[test]
-#[should_panic(expected = "data-uncertain")]
-fn honest_block_of_seed_4000348_is_proven() {
-    assert_case_passes(include_str!("seed-4000348.toml"));
+#[should_panic(expected = "slot 5 is Noop (payload-late)")]
+fn non_forwarding_relays_make_no_honest_block_a_noop() {
+    assert_case_passes(include_str!("non-forwarding-relays-delay-payload.toml"));
 }
 
+/// See journal/bugs/gossip-and-links/builder-without-mesh-bids-noop.md.
 #[test]
-#[should_panic(expected = "payload-late")]
-fn honest_block_of_seed_4005495_is_proven() {
-    assert_case_passes(include_str!("seed-4005495.toml"));
-}
-
-#[test]
-#[should_panic(expected = "loss_cause contradicts")]
-fn loss_cause_of_seed_4003355_agrees_with_its_row() {
-    assert_case_passes(include_str!("seed-4003355.toml"));
+#[should_panic(expected = "slot 6 is Empty (outcome-rejected)")]
+fn builder_that_gossip_misses_costs_no_slot() {
+    assert_case_passes(include_str!("builder-without-mesh-bids-noop.toml"));
 }
