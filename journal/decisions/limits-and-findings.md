@@ -10,7 +10,7 @@ Each new test keeps the failure, the workload and the seed of the old one.
 
 | Issue | Check | Old expectation, which failed | New expectation, besides the five promises |
 |---|---|---|---|
-| False observers and one slow validator cost a slot | The four cases leave 26 of 40 or 6 of 10 validators honest and inside the bound, which is Q - 1. Without either fault, that slot is not lost. | No stall or lost slot (four tests of `open_bugs.rs`) | `limits.rs`: slots 16 and 12 are empty with `evidence-late`, slots 18 and 13 are no-ops with `split-view`, and both controls pass. Only slot 16 [is still lost](../bugs/protocol/slow-relay-becomes-default-relay.md). |
+| False observers and one slow validator cost a slot | The four cases leave 26 of 40 or 6 of 10 validators honest and inside the bound, which is Q - 1. Without either fault, that slot is not lost. | No stall or lost slot (four tests of `open_bugs.rs`) | `limits.rs`: slots 16 and 12 are empty with `evidence-late`, slots 18 and 13 are no-ops with `split-view`, and both controls pass. Only slots 16 and 13 [are still lost](../bugs/protocol/slow-relay-becomes-default-relay.md). |
 | The published rule loses every second slot | Exactly slots 120, 122, ..., 140 are empty, and none under `view-merge`. That follows from a view that binds for one slot. The case has no Byzantine validator: the six slots in a row arose only from its list of excluded proposers. | No stall of six slots (`open_bugs.rs`) | `limits.rs`: exactly those slots, with `no-evidence` |
 | `split-view` leaks through a mesh | 56 to 63 validators were timely instead of 20, and 51 instead of 50. Without skew and jitter every count is exact. Honest forwarding causes it, and the rows are true. | The exact count (two tests of `attacks.rs`) | A higher count, the miss in the summary, and the exact count in the control |
 | Memory grows while certificates are delayed | 70 blocks of slots 2 to 395 were all saved in slot 401. See the figures below. | At most 50 unsaved blocks (`vote_stalls.rs`) | One block for every five to seven slots, all saved by slot 405 |

@@ -1,7 +1,7 @@
 //! Fuzz cases that lose a slot where the manual promises no progress. See journal/decisions/limits-and-findings.md.
 
 use slotsim_fuzz::{check_case, check_completeness, find_contradiction};
-use slotsim_results::{LossCause, PromiseStatus, RowOutcome, SlotRow};
+use slotsim_results::{LossCause, PromiseStatus, Reason, RowOutcome, SlotRow};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 
@@ -49,13 +49,18 @@ fn withheld_proof_empties_the_next_slot_without_an_honest_quorum_inside_the_boun
     assert_eq!(row.unwrap().loss_cause, Some(LossCause::EvidenceLate));
 }
 
+#[test]
+fn honest_block_becomes_a_noop_without_an_honest_quorum_inside_the_bound() {
+    let row = run_without_honest_quorum(include_str!("timely-evidence-follows-wait-committee.toml"), 13);
+    assert_eq!((row.outcome, row.reason), (RowOutcome::Noop, Reason::SplitView));
+}
+
 /// These cases once lost that slot. See journal/bugs/protocol/slow-relay-becomes-default-relay.md.
 #[test]
 fn former_limit_cases_pass_every_check_of_the_fuzzer() {
     for (text, slot) in [
         (include_str!("evidence-follows-proposal-sampling.toml"), 12),
         (include_str!("timely-evidence-follows-wait.toml"), 18),
-        (include_str!("timely-evidence-follows-wait-committee.toml"), 13),
     ] {
         assert_ne!(run_without_honest_quorum(text, slot).outcome, RowOutcome::Empty, "slot {slot}");
         check_case(text).unwrap();
@@ -95,6 +100,7 @@ fn remove_slot_from_requirements(text: &str, slot: u64) -> String {
 fn cases_pass_every_check_of_the_fuzzer_outside_the_slot_of_their_limit() {
     let cases = [
         (include_str!("evidence-follows-proposal.toml"), 16),
+        (include_str!("timely-evidence-follows-wait-committee.toml"), 13),
         // The parts of this interval are too short for a stall. The previous test asserts each of its slots.
         (include_str!("omit-proof-empties-every-second-slot.toml"), 130),
     ];

@@ -129,7 +129,7 @@ impl Relay {
         let recent_signers = &follower.chain.tree.get_head_certificate().signers;
         if self.default_relay.is_none_or(|(slot, known)| {
             // If a slow relay's solicitation for the previous slot reset the choice, its next one would win.
-            let is_outdated = slot == context.get_slot() && round.slot < slot;
+            let is_outdated = slot == context.get_slot() && round.slot < slot && !recent_signers.contains(relay);
             !is_outdated && (slot != round.slot || (!recent_signers.contains(known) && recent_signers.contains(relay)))
         }) {
             self.default_relay = Some((round.slot, relay));
