@@ -62,6 +62,39 @@ fn proof_that_any_one_node_gets_directly_reaches_every_validator() {
     }
 }
 
+/// F3: no copy reaches the first group before its queries, and then only those from validators.
+#[test]
+fn group_without_the_proof_gets_it_from_the_next_group() {
+    let mut cluster = create_cluster(VALIDATOR_COUNT, 3);
+    let config = cluster.protocol.config.clone();
+    let group = config.list_validator_groups().remove(0);
+    let query_time = config.get_observation_deadline(Slot(3)) - config.get_delay_bound();
+    cluster.filter = Box::new(move |now, from, to, message| {
+        let is_withheld = now < query_time || config.is_builder(from);
+        (!is_withheld || !is_proof_of(message, 3) || !group.contains(&to)).then_some(0)
+    });
+    cluster.run_until_slot(4);
+    assert_eq!(count_timely_views(&cluster), VALIDATOR_COUNT as usize);
+}
+
+/// F8: two of a group's four members neither forward the proof nor ask for it, and one of them is its proof relay.
+#[test]
+fn builder_answers_the_half_of_a_group_that_lacks_a_large_proof() {
+    let mut cluster = create_cluster_with_proof_size(16, 20_000);
+    let config = cluster.protocol.config.clone();
+    let group = config.list_validator_groups().remove(0);
+    let query_time = config.get_observation_deadline(Slot(3)) - config.get_delay_bound();
+    cluster.filter = Box::new(move |now, from, to, message| {
+        let is_answer = config.is_builder(from) && now >= query_time && matches!(message, Message::Relay { .. });
+        let is_withheld = is_proof_of(message, 3) && group[2..].contains(&to) && !is_answer;
+        let is_omitted = group[..2].contains(&from) && matches!(message, Message::ProofQuery(_));
+        let is_forward = group[..2].contains(&from) && is_proof_of(message, 3);
+        (!is_withheld && !is_omitted && !is_forward).then_some(0)
+    });
+    cluster.run_until_slot(4);
+    assert_eq!(count_timely_views(&cluster), 16);
+}
+
 /// A copy from its own group tells the holder that the group has the proof, so it forwards nothing.
 #[test]
 fn proof_that_a_faulty_relay_gives_to_one_member_reaches_every_validator() {
