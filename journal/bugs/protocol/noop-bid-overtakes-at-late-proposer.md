@@ -1,6 +1,6 @@
 # A proposer with a late payload took a `noop` bid that had overtaken its `proven` bid
 
-**Found by.** The fuzzer, in seed 4000348.
+**Found by.** The fuzzer, in seed 4000348. Seed 4029643 passes with the fixes of this version too, and was not traced.
 
 **Symptom.** An honest block became a no-op with the reason `data-uncertain`.
 
