@@ -17,3 +17,17 @@ fn non_forwarding_relays_make_no_honest_block_a_noop() {
 fn builder_that_gossip_misses_costs_no_slot() {
     assert_case_passes(include_str!("builder-without-mesh-bids-noop.toml"));
 }
+
+/// See journal/bugs/protocol/two-fuzz-seeds-fail.md.
+#[test]
+#[should_panic(expected = "slot 16 is Noop (timely-proof-dropped)")]
+fn honest_block_of_seed_4039535_is_proven() {
+    assert_case_passes(include_str!("seed-4039535.toml"));
+}
+
+/// See journal/bugs/protocol/two-fuzz-seeds-fail.md.
+#[test]
+#[should_panic(expected = "slot 13 is Noop (payload-late)")]
+fn honest_block_of_seed_4041402_is_proven() {
+    assert_case_passes(include_str!("seed-4041402.toml"));
+}
