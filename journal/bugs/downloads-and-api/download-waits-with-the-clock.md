@@ -6,7 +6,7 @@
 
 | Case | Before | After |
 |---|---|---|
-| Three of four hosts and the coordinator are suspended. | No answer for 600 s, until the host's `--linger` ended | `not_ready` after 60 s, which names the clock |
+| Three of four hosts and the coordinator are suspended. | No answer for 600 s, until the host's `--linger` ended | `not_ready`, which names the clock |
 | Only those hosts are suspended. | No answer for 120 s, until `--host-timeout` stopped the run | Not run |
 | On one machine, 11 validators are suspended, and are replaced after 30 s. | `payload_timeout` after 35 s, although they ran again | The payload after 34 s |
 

@@ -103,12 +103,14 @@ async fn wait_for_result(
             // A recovery may have replaced the validators, after which the run's clock catches up at full speed.
             (false, _) => (shared.options.get_latest_generation)(),
         };
-        match wait_while_progressing(state.changed(), timeout, &shared.options.get_time, get_progress).await {
+        let (get_time, is_time_current) = (&shared.options.get_time, &shared.options.is_time_current);
+        match wait_while_progressing(state.changed(), timeout, get_time, is_time_current, get_progress).await {
             Ok(Ok(())) => {}
             Err(Expiry::ClockWait(duration)) => {
                 let message = format!(
-                    "the payload of slot {} is not retrieved, and the run's clock has not advanced for {duration:?}",
-                    id.slot
+                    "the payload of slot {} is not retrieved, and the run's clock has not advanced for {}s",
+                    id.slot,
+                    duration.as_secs()
                 );
                 return Err(ApiError::new(ErrorCode::NotReady, message));
             }

@@ -26,18 +26,20 @@ pub(crate) enum Expiry {
 /// A period ends when `timeout` has passed on both `get_time` and the wall clock. The run's clock waits for the nodes
 /// but not for the server's thread, so one that skips idle time must not shorten it. Nor must a pause of the process.
 /// A period also ends once the run's clock has waited for [`MAX_CLOCK_WAIT`], because that clock may never advance again.
+/// A wait of `timeout` suffices while `is_time_current` is false.
 pub(crate) async fn wait_while_progressing<T>(
     future: impl Future<Output = T>,
     timeout: Duration,
     get_time: impl Fn() -> ProtocolTime,
+    is_time_current: impl Fn() -> bool,
     get_progress: impl Fn() -> u64,
 ) -> Result<T, Expiry> {
-    let max_clock_wait = MAX_CLOCK_WAIT.max(timeout);
+    let get_max_clock_wait = || if is_time_current() { MAX_CLOCK_WAIT.max(timeout) } else { timeout };
     let expiry = async {
         loop {
             let (progress, mut run_time) = (get_progress(), get_time());
             let (mut wall_remaining, mut run_remaining, mut clock_wait) = (timeout, timeout, Duration::ZERO);
-            while !wall_remaining.max(run_remaining).is_zero() && clock_wait < max_clock_wait {
+            while !wall_remaining.max(run_remaining).is_zero() && clock_wait < get_max_clock_wait() {
                 let interval = wall_remaining.max(run_remaining).clamp(MIN_SLEEP, MAX_SLEEP);
                 let (wall_start, run_start) = (Instant::now(), run_time);
                 sleep(interval).await;
@@ -51,7 +53,7 @@ pub(crate) async fn wait_while_progressing<T>(
                 clock_wait = if run_elapsed.is_zero() { clock_wait + interval } else { Duration::ZERO };
             }
             if get_progress() == progress {
-                break if run_remaining.is_zero() { Expiry::Timeout } else { Expiry::ClockWait(max_clock_wait) };
+                break if run_remaining.is_zero() { Expiry::Timeout } else { Expiry::ClockWait(clock_wait) };
             }
         }
     };
@@ -74,7 +76,7 @@ mod tests {
         let get_seconds = || start.elapsed().as_secs();
         let get_time = || ProtocolTime::from_nanos(get_run_seconds(get_seconds()) as Nanos * SECOND);
         let (future, timeout) = (sleep(Duration::from_secs(1000)), Duration::from_secs(10));
-        let result = wait_while_progressing(future, timeout, get_time, || get_progress(get_seconds())).await;
+        let result = wait_while_progressing(future, timeout, get_time, || true, || get_progress(get_seconds())).await;
         result.err().map(|expiry| (get_seconds(), expiry))
     }
 
@@ -102,12 +104,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn wall_clock_suffices_while_the_run_clock_waits_and_is_not_current() {
+        let (start, timeout) = (Instant::now(), Duration::from_secs(10));
+        let result =
+            wait_while_progressing(std::future::pending::<()>(), timeout, || ProtocolTime::ZERO, || false, || 0).await;
+        assert_eq!((result, start.elapsed()), (Err(Expiry::ClockWait(timeout)), timeout));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn pause_of_the_process_does_not_use_up_the_timeout() {
         // The process is paused from 2 s to 402 s of wall time.
         for (clock_divisor, expected_seconds) in [(1, 409), (20, 580)] {
             let start = Instant::now();
             let get_time = || ProtocolTime::from_nanos(start.elapsed().as_nanos() as Nanos / clock_divisor);
-            let expiry = wait_while_progressing(std::future::pending::<()>(), Duration::from_secs(10), get_time, || 0);
+            let expiry =
+                wait_while_progressing(std::future::pending::<()>(), Duration::from_secs(10), get_time, || true, || 0);
             let (result, ()) = tokio::join!(expiry, async {
                 sleep(Duration::from_millis(2100)).await;
                 tokio::time::advance(Duration::from_secs(400)).await;
