@@ -132,6 +132,23 @@ fn time_in_which_the_coordinator_is_stopped_does_not_end_a_run_on_the_wall_clock
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
+fn node_that_hears_no_coordinator_lists_no_generations_on_the_wall_clock() {
+    let _lock = reserve_cores();
+    let (workspace, (options, _ports)) = (Workspace::new(2000, ""), create_host_options());
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall"));
+    workspace.wait_for_saved_slot(4, 2);
+    let is_listed = || workspace.fetch_json(4, "/v1/generations").is_some_and(|body| body.is_array());
+    wait_until("validator 4 lists the generations", is_listed);
+    run.send_signal(Signal::SIGSTOP);
+    wait_until("validator 4 reports only the time", || {
+        !is_listed() && workspace.fetch_json(4, "/v1/status").is_some_and(|status| status["run_time_ms"].is_u64())
+    });
+    run.send_signal(Signal::SIGCONT);
+    wait_until("validator 4 lists the generations again", is_listed);
+}
+
+#[test]
 fn old_process_of_a_moved_node_reports_no_run_time() {
     let (workspace, (options, _ports)) = (Workspace::new(2000, ""), create_host_options());
     let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --failover-timeout 5s"));

@@ -1,4 +1,4 @@
-//! Bounds the time for which the nodes of a host report the clock after the run has gone on without them.
+//! Bounds the time for which the nodes of a host report the clock and the generations after the run has gone on without them.
 
 use std::sync::Arc;
 use std::thread::{self, sleep};
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotsim_channel::Mesh;
-use slotsim_clock::get_boot_time;
+use slotsim_clock::{ClockTable, get_boot_time};
 use slotsim_control::plan::Plan;
 use slotsim_types::{BootTime, Config, Nanos, SECOND};
 
@@ -20,11 +20,22 @@ const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_RENEWAL_GAP: Nanos = SECOND;
 /// For this long after a stop, a received message may have waited in a socket's buffer since the start of the stop.
 const BUFFER_DRAIN_TIME: Nanos = SECOND;
+/// On the wall clock, an expired lease is renewed only after this, in which the coordinator fences a host that it has left out.
+const REJOIN_DELAY: Nanos = 3 * SECOND;
 
 /// Returns for how much longer the run cannot have gone on without a host, whose peers would then stop answering it.
 /// `peer_silence` is the longest of any peer.
 fn compute_lease(coordinator_silence: Duration, peer_silence: Duration) -> Duration {
     LEASE_DURATION.saturating_sub(coordinator_silence.min(peer_silence))
+}
+
+/// Like [`compute_lease`] for the wall clock, on which the peers also answer a host that a generation has left out.
+fn compute_wall_lease(now: BootTime, coordinator_silence: Duration, renewable_at: &mut BootTime) -> Duration {
+    let lease = LEASE_DURATION.saturating_sub(coordinator_silence);
+    if lease.is_zero() {
+        *renewable_at = now + REJOIN_DELAY;
+    }
+    if now < *renewable_at { Duration::ZERO } else { lease }
 }
 
 /// Returns the silences of the coordinator and of the peers for [`compute_lease`]. `peer_silences` has each peer's index.
@@ -85,8 +96,31 @@ pub fn start_lease_renewal(
     host_index: usize,
     plan: Arc<Mutex<Plan>>,
 ) {
+    spawn_renewal_thread(get_request_silence, mesh, config, host_index, plan, None);
+}
+
+/// Starts a thread that renews the lease in `table` on the wall clock, without which the host's nodes list no generations.
+pub fn start_wall_lease_renewal(
+    get_request_silence: impl Fn() -> Duration + Send + 'static,
+    mesh: Arc<Mesh>,
+    config: Arc<Config>,
+    host_index: usize,
+    plan: Arc<Mutex<Plan>>,
+    table: Arc<ClockTable>,
+) {
+    spawn_renewal_thread(get_request_silence, mesh, config, host_index, plan, Some(table));
+}
+
+fn spawn_renewal_thread(
+    get_request_silence: impl Fn() -> Duration + Send + 'static,
+    mesh: Arc<Mesh>,
+    config: Arc<Config>,
+    host_index: usize,
+    plan: Arc<Mutex<Plan>>,
+    wall_table: Option<Arc<ClockTable>>,
+) {
     thread::spawn(move || {
-        let mut tracker = SilenceTracker::new(get_boot_time());
+        let (mut tracker, mut renewable_at) = (SilenceTracker::new(get_boot_time()), BootTime::MIN);
         loop {
             let node_hosts = plan.lock().list_node_hosts(&config);
             let (now, request_silence) = (get_boot_time(), get_request_silence());
@@ -94,9 +128,12 @@ pub fn start_lease_renewal(
                 combine_silences(&config, &node_hosts, host_index, request_silence, mesh.list_max_silences());
             let [coordinator_silence, peer_silence] = tracker.correct_silences(now, silences);
             let plan = plan.lock();
-            let lease = compute_lease(coordinator_silence, peer_silence);
+            let lease = match wall_table {
+                Some(_) => compute_wall_lease(now, coordinator_silence, &mut renewable_at),
+                None => compute_lease(coordinator_silence, peer_silence),
+            };
             let lease_end = now.saturating_add(lease.as_nanos().try_into().unwrap_or(Nanos::MAX));
-            plan.clock_table.iter().for_each(|table| table.set_lease_end(lease_end));
+            plan.clock_table.iter().chain(&wall_table).for_each(|table| table.set_lease_end(lease_end));
             drop(plan);
             sleep(LEASE_RENEWAL_INTERVAL);
         }
@@ -115,6 +152,15 @@ mod tests {
         {
             let [coordinator_silence, peer_silence, expected] = milliseconds.map(Duration::from_millis);
             assert_eq!(compute_lease(coordinator_silence, peer_silence), expected, "{milliseconds:?}");
+        }
+    }
+
+    #[test]
+    fn expired_wall_lease_is_renewed_only_after_the_rejoin_delay() {
+        let mut renewable_at = BootTime::MIN;
+        for (second, silent_seconds, expected) in [(1, 0, 2500), (3, 2, 500), (4, 3, 0), (6, 0, 0), (7, 0, 2500)] {
+            let (now, silence) = (BootTime::from_nanos(second * SECOND), Duration::from_secs(silent_seconds));
+            assert_eq!(compute_wall_lease(now, silence, &mut renewable_at).as_millis(), expected, "{second} s");
         }
     }
 

@@ -31,7 +31,7 @@ impl GenerationBody {
 pub(crate) async fn list_generations(State(shared): State<Arc<Shared>>) -> ApiResult<Json<Vec<GenerationBody>>> {
     // A client takes a generation that the list lacks for one of another history.
     let (latest_number, generations) = ((shared.options.get_latest_generation)(), shared.generations.lock());
-    if generations.last().map_or(0, |it| it.number) < latest_number || !(shared.options.is_time_current)() {
+    if generations.last().map_or(0, |it| it.number) < latest_number || !(shared.options.is_generation_current)() {
         return Err(ApiError::new(
             ErrorCode::NotReady,
             "not ready: the node may lack the current generation; try again",

@@ -96,6 +96,8 @@ pub struct ApiOptions {
     pub get_published_slot: Box<dyn Fn() -> Slot + Send + Sync>,
     /// Returns the number of the latest generation that may have started; 0 without a host agent.
     pub get_latest_generation: Box<dyn Fn() -> u64 + Send + Sync>,
+    /// Returns false if a generation may have started without this node's host. The wall clock's time stays current then.
+    pub is_generation_current: Box<dyn Fn() -> bool + Send + Sync>,
     /// Makes the node call [`ApiHandle::answer_lookups`] soon, also while the run's clock waits.
     pub wake_node: Box<dyn Fn() + Send + Sync>,
 }

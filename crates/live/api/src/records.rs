@@ -258,6 +258,7 @@ mod tests {
             get_time: Box::new(|| ProtocolTime::ZERO),
             get_clock_offset: Box::new(|_| 0),
             is_time_current: Box::new(|| true),
+            is_generation_current: Box::new(|| true),
             has_pending_damage: Box::new(|| false),
             synchronize_log: Box::new(|_| false),
             commit_transfers: Box::new(|_| false),

@@ -88,6 +88,7 @@ impl TestNode {
             get_time: Box::new(|| ProtocolTime::from_nanos(7_500_000_000)),
             get_clock_offset: Box::new(|_| -SECOND),
             is_time_current: Box::new(|| true),
+            is_generation_current: Box::new(|| true),
             has_pending_damage: Box::new(|| false),
             list_shard_sources: Box::new(move |_| sources.clone()),
             list_api_addresses: Box::new(move || [validator_address; 5].into()),

@@ -143,6 +143,10 @@ impl Process {
                 (None, Some(table)) => Box::new(move || table.get_published_slot()),
                 (None, None) => Box::new(|| Slot(u64::MAX)),
             },
+            is_generation_current: Box::new({
+                let table = publication_table.clone();
+                move || table.as_ref().is_none_or(|table| table.has_lease(slotsim_clock::get_boot_time()))
+            }),
             get_latest_generation: Box::new({
                 let table = publication_table.clone();
                 move || table.as_ref().map_or(0, |table| table.get_latest_generation())

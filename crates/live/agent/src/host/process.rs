@@ -127,6 +127,14 @@ impl HostProcess {
         self.clock.as_ref().and_then(|clock| Some(clock.mesh.as_ref()?.0.clone())).or(self.heartbeat_mesh.clone())
     }
 
+    /// Does nothing on the protocol clock, whose lease the data service renews.
+    pub fn start_wall_lease(&self, get_request_silence: impl Fn() -> Duration + Send + 'static) {
+        if let Some(mesh) = self.heartbeat_mesh.clone() {
+            let (config, plan, table) = (self.genesis.config.clone(), self.plan.clone(), self.table.clone());
+            crate::lease::start_wall_lease_renewal(get_request_silence, mesh, config, self.index, plan, table);
+        }
+    }
+
     /// Starts the supervisor, and the thread that applies its log and passes its outputs on to the agent. The plan must be
     /// from a coordinator.
     pub fn start_supervisor(&self) -> Result<SupervisorHandle> {
