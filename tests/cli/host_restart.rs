@@ -372,3 +372,17 @@ fn moved_node_takes_another_port_if_a_foreign_program_has_its_own() {
     kill_process(third);
     workspace.assert_run_is_undisturbed(&run.wait_for_output());
 }
+
+#[test]
+#[ignore = "needs many processes"]
+fn host_records_the_end_of_a_run_with_unsaved_slots() {
+    let fault = r#"faults = [{ kind = "slow-disk", validators = "0-3", slots = "4-6", amount = "30s" }]"#;
+    let (workspace, (options, _ports)) = (Workspace::new(6, fault), create_options(1));
+    let run = workspace.spawn(&format!("run small.toml --output out {options} {NO_FAILOVER}"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    let host = spawn_host(&workspace, 0);
+    assert_output(&run.wait_for_output(), 3, "INCOMPLETE");
+    host.wait_for_output();
+    assert_output(&workspace.execute("resume out"), 3, "already complete");
+    assert!(workspace.get_path("disks/host-0/hosts/0/complete.json").exists());
+}

@@ -21,7 +21,7 @@ use slotsim_control::stopwatch::Stopwatch;
 use slotsim_node::Genesis;
 use slotsim_preflight::raise_soft_limits;
 use slotsim_replication::LOG_FILE_NAME;
-use slotsim_results::{EngineReport, Recorder, RunDirectory, Summary};
+use slotsim_results::{EngineReport, Recorder, RunDirectory, RunState, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::HostIndex;
 use slotsim_types::{AtomicProtocolTime, ProtocolTime, SECOND};
@@ -64,6 +64,7 @@ pub struct OpenRun<'a> {
 }
 
 struct Coordinator<'a> {
+    directory: RunDirectory,
     layout: Layout,
     scenario: Scenario,
     genesis: Arc<Genesis>,
@@ -144,6 +145,7 @@ impl OpenRun<'_> {
         let client = cluster_client.clone();
         let close_connections = || client.iter().for_each(|client| client.close_connections());
         Coordinator {
+            directory: directory.clone(),
             layout,
             scenario,
             genesis,
@@ -258,7 +260,8 @@ impl Coordinator<'_> {
         let result = result.map_err(|error| hosts.stop_cause.take().into_iter().fold(error, anyhow::Error::context));
         // After any other failure of the coordinator, the hosts wait for `resume`, or on the wall clock run on.
         let is_start_failure = result.as_ref().is_err_and(|error| error.is::<StartError>());
-        let is_complete = result.as_ref().is_ok_and(|summary| summary.complete);
+        // The summary of a run that has ended is not `complete` if a slot is unsaved.
+        let is_complete = result.is_ok() && self.directory.read_manifest()?.state == RunState::Complete;
         if cluster_client.is_some() && (result.is_ok() || is_start_failure || is_stopped) {
             shared_plan.update(|plan| {
                 plan.is_complete = is_complete;
