@@ -71,11 +71,20 @@ fn failover_rebuilds_stores_that_were_replaced_while_their_nodes_are_down() {
 #[test]
 #[ignore = "needs many processes"]
 fn failover_reads_the_shards_that_would_remain() {
-    fail_host_beside_damaged_stores("pause", 4, FREQUENT_CHECKPOINTS, erase_directory, |workspace, run| {
-        let expected_text = "no nodes were moved, because 2 shards of the payload of slot 1 would remain";
-        assert_output(&run.wait_for_output(), 3, expected_text);
-        assert!(!workspace.open_run().read_summary().unwrap().complete);
-    });
+    let faults = "faults = [{ kind = 'pause', validators = '0-3', slots = '6-2000' }]";
+    let (workspace, (options, _ports)) = (Workspace::new(2000, faults), create_host_options());
+    let options = format!("{options} --failover-timeout 5s --host-timeout 15s {FREQUENT_CHECKPOINTS}");
+    let (run, [_hosts @ .., last_host]) = spawn_cluster(&workspace, &options);
+    wait_for_slot(&workspace, 9);
+    // A replay from a checkpoint before the commit of slot 1 needs no shard, so the failover would succeed.
+    wait_for_checkpoint(&workspace);
+    for endpoint in &workspace.read_endpoints()[..4] {
+        erase_directory(&workspace.get_path("").join(&endpoint.data_directory));
+    }
+    kill_process(last_host);
+    let expected_text = "no nodes were moved, because 2 shards of the payload of slot 1 would remain";
+    assert_output(&run.wait_for_output(), 3, expected_text);
+    assert!(!workspace.open_run().read_summary().unwrap().complete);
 }
 
 /// A replay from genesis needs no store.
