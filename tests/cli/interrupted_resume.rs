@@ -299,3 +299,21 @@ fn late_hosts_of_a_killed_resume_do_not_fail_the_next_one() {
     let text = assert_slots_are_checked(&workspace, || workspace.spawn("resume out"));
     assert!(!text.contains("Address already in use"), "a late host has a port of a node: {text}");
 }
+
+#[test]
+#[ignore = "needs many processes"]
+fn outdated_host_at_the_address_of_another_host_exits() {
+    let (workspace, _ports) = create_stopped_run();
+    let addresses = read_host_addresses(&workspace);
+    kill_launching_resume(&workspace, "--hosts 127.0.0.3", "exit");
+    assert_eq!(read_host_addresses(&workspace)[0], addresses[1]);
+    fs::copy(workspace.get_path("out/bundle.json"), workspace.get_path("late.json")).unwrap();
+    assert_output(&workspace.execute("resume out --lost-hosts 5"), 2, "--lost-hosts names host 5");
+    let outdated_host = workspace.spawn("host late.json --index 0 --directory late");
+    wait_until("the outdated host listens", || are_hosts_listening(&addresses[1..2]));
+    let resume = workspace.spawn("resume out --no-launcher");
+    wait_until("the address of host 1 is free", || are_ports_closed(&addresses[1..2]));
+    assert_output(&outdated_host.wait_for_output(), 2, "has changed the hosts' addresses");
+    resume.send_signal(Signal::SIGINT);
+    resume.wait_for_output();
+}

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use slotsim_channel::{Mesh, serve_requests};
+use slotsim_channel::{Mesh, serve_host_requests};
 use slotsim_checkpoint::PartStore;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::HostPhase;
@@ -26,7 +26,7 @@ use crate::lease::start_lease_renewal;
 use crate::messages::{EventBatch, EventCursor, HostReport, HostStatus, JoinRequest, JoinResponse, Json, Request};
 use crate::part_transfer::answer_part_request;
 use crate::rebuild_hosts::open_host_files;
-use crate::requests::{call_hosts, request_status};
+use crate::requests::{call_addresses, request_status};
 use crate::tail::{LogTail, is_log_damaged};
 
 /// The longest time span of one batch of events.
@@ -116,7 +116,7 @@ impl DataService {
                 service.plan.clone(),
             );
         }
-        serve_requests(listener, cluster.key, mesh, move |request| handler.handle_request(request));
+        serve_host_requests(listener, cluster.key, host_index, mesh, move |request| handler.handle_request(request));
         Ok(service)
     }
 
@@ -168,7 +168,7 @@ impl DataService {
     fn is_stale_release(&self, update: &PlanUpdate) -> bool {
         let release = update.plan.as_ref().filter(|plan| plan.is_released && update.genesis_monotonic_time.is_some());
         let Some(plan) = release.filter(|_| !self.plan.lock().is_admitted()) else { return false };
-        let statuses = call_hosts(&self.cluster, |mut client| request_status(&mut client));
+        let statuses = call_addresses(&self.cluster, |mut client| request_status(&mut client));
         let mut generations = statuses.into_iter().filter_map(|status| status.ok()?.generation);
         generations.any(|(number, coordinator)| number > plan.generation.number && coordinator != update.coordinator_id)
     }
@@ -417,7 +417,9 @@ mod tests {
             let (key, address) = (service.cluster.key, listener.local_addr().unwrap());
             service.cluster = ClusterSettings::new(key, address, vec![address; 2]);
             let status = HostStatus { generation: peer_generation, ..service.create_status(&Plan::default()) };
-            serve_requests(listener, key, None, move |_: Request| Ok(borsh::to_vec(&Json(status.clone()))?));
+            slotsim_channel::serve_requests(listener, key, None, move |_: Request| {
+                Ok(borsh::to_vec(&Json(status.clone()))?)
+            });
 
             let mut plan = Plan { coordinator_id: 9, generation: GenerationId { number: 1, id: 0 }, ..Plan::default() };
             plan.release_hosts();
@@ -426,6 +428,19 @@ mod tests {
             service.handle_request(Request::Status { update: Some((service.process_id, update)) }).unwrap();
             assert_eq!(service.plan.lock().is_released, expected, "{peer_generation:?}, {has_clock}");
         }
+    }
+
+    #[test]
+    fn service_refuses_a_request_for_another_host() {
+        let (root, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let DataService { cluster, layout, config, scenario, plan, report, parts, .. } = create_service(&root);
+        let address = listener.local_addr().unwrap();
+        let (cluster, run) =
+            (ClusterSettings::new(cluster.key, address, vec![address; 2]), (&layout, &config, &scenario));
+        DataService::start((&cluster, listener), run, (1, 7, false), plan, report, None, parts).unwrap();
+        let is_answered = |mut client| request_status(&mut client).is_ok();
+        assert_eq!(crate::requests::call_hosts(&cluster, is_answered), [false, true]);
+        assert_eq!(call_addresses(&cluster, is_answered), [true, true]);
     }
 
     #[test]

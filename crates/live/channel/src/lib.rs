@@ -16,5 +16,5 @@ mod tls;
 pub use handshakes::MAX_HANDSHAKE_COUNT;
 pub use key::{ServiceKey, generate_random_bytes};
 pub use mesh::{MAX_FRAME_BYTES, Mesh, Peer, Traffic};
-pub use requests::{Client, HANDSHAKE_ERROR, MAX_REQUEST_BYTES};
-pub use service::serve_requests;
+pub use requests::{Client, HANDSHAKE_ERROR, HostMismatch, MAX_REQUEST_BYTES};
+pub use service::{serve_host_requests, serve_requests};

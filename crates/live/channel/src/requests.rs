@@ -1,5 +1,7 @@
-//! Blocking requests and responses. A message is a 32-bit length and a Borsh body.
+//! Blocking requests and responses. A message is a 32-bit length and a Borsh body. A request starts with the index of
+//! the host that it is for, if it names one.
 
+use std::fmt;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
@@ -29,17 +31,42 @@ type ClientStream = StreamOwned<ClientConnection, TcpStream>;
 pub const HANDSHAKE_ERROR: &str =
     "the TLS handshake failed; the peer may be down, or of another run or slotsim version";
 
+/// The error of a request that has reached the process of another host, which has not handled it.
+#[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct HostMismatch {
+    pub expected_index: usize,
+    pub actual_index: usize,
+}
+
+impl fmt::Display for HostMismatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "the process at the address of host {} is host {}", self.expected_index, self.actual_index)
+    }
+}
+
+impl std::error::Error for HostMismatch {}
+
+/// The inner result is that of the service's handler.
+type Response = Result<Result<Vec<u8>, String>, HostMismatch>;
+
 /// A connection to a service that opens on demand, and again after a failure.
 pub struct Client {
     address: SocketAddr,
     key: ServiceKey,
+    host_index: Option<usize>,
     stream: Option<Box<ClientStream>>,
     response_timeout: Duration,
 }
 
 impl Client {
+    /// Any service at `address` that has `key` answers the client.
     pub fn new(address: SocketAddr, key: ServiceKey) -> Client {
-        Client { address, key, stream: None, response_timeout: IO_TIMEOUT }
+        Client { address, key, host_index: None, stream: None, response_timeout: IO_TIMEOUT }
+    }
+
+    /// Makes each request fail with [`HostMismatch`] if the service is that of another host than `host_index`.
+    pub fn with_host_index(self, host_index: usize) -> Client {
+        Client { host_index: Some(host_index), ..self }
     }
 
     /// For a request that takes its service long to answer.
@@ -77,10 +104,10 @@ impl Client {
 
     pub fn send_request<T: BorshDeserialize>(&mut self, request: &impl BorshSerialize) -> Result<T> {
         let mut stream = self.stream.take().map_or_else(|| self.open_stream(REQUEST_GREETING), Ok)?;
-        send_message(&mut stream, request, MAX_REQUEST_BYTES)?;
-        let response: Result<Vec<u8>, String> = receive_message(&mut stream, MAX_RESPONSE_BYTES)?;
+        send_message(&mut stream, &(self.host_index, request), MAX_REQUEST_BYTES)?;
+        let response: Response = receive_message(&mut stream, MAX_RESPONSE_BYTES)?;
         self.stream = Some(stream);
-        Ok(borsh::from_slice(&response.map_err(|message| anyhow!(message))?)?)
+        Ok(borsh::from_slice(&response?.map_err(|message| anyhow!(message))?)?)
     }
 }
 
@@ -95,6 +122,7 @@ pub(crate) fn answer_requests<T: BorshDeserialize>(
     mut socket: &TcpStream,
     permit: HandshakePermit,
     config: Arc<ServerConfig>,
+    host_index: Option<usize>,
     handle_request: &impl Fn(T) -> Result<Vec<u8>>,
 ) -> Result<()> {
     let mut connection = ServerConnection::new(config)?;
@@ -104,8 +132,12 @@ pub(crate) fn answer_requests<T: BorshDeserialize>(
     socket.set_read_timeout(Some(IDLE_TIMEOUT))?;
     let mut stream = StreamOwned::new(connection, socket);
     loop {
-        let response = handle_request(receive_message(&mut stream, MAX_REQUEST_BYTES)?);
-        send_message(&mut stream, &response.map_err(|error| format!("{error:#}")), MAX_RESPONSE_BYTES)?;
+        let (expected_index, request): (Option<usize>, T) = receive_message(&mut stream, MAX_REQUEST_BYTES)?;
+        let response: Response = match expected_index.zip(host_index).filter(|(expected, actual)| expected != actual) {
+            Some((expected_index, actual_index)) => Err(HostMismatch { expected_index, actual_index }),
+            None => Ok(handle_request(request).map_err(|error| format!("{error:#}"))),
+        };
+        send_message(&mut stream, &response, MAX_RESPONSE_BYTES)?;
     }
 }
 

@@ -27,13 +27,34 @@ pub fn serve_requests<T: BorshDeserialize>(
     mesh: Option<Arc<Mesh>>,
     handle_request: impl Fn(T) -> Result<Vec<u8>> + Send + Sync + 'static,
 ) {
+    start_service(listener, key, None, mesh, handle_request);
+}
+
+/// Like [`serve_requests`], but refuses each request that names another host than `host_index`.
+pub fn serve_host_requests<T: BorshDeserialize>(
+    listener: TcpListener,
+    key: ServiceKey,
+    host_index: usize,
+    mesh: Option<Arc<Mesh>>,
+    handle_request: impl Fn(T) -> Result<Vec<u8>> + Send + Sync + 'static,
+) {
+    start_service(listener, key, Some(host_index), mesh, handle_request);
+}
+
+fn start_service<T: BorshDeserialize>(
+    listener: TcpListener,
+    key: ServiceKey,
+    host_index: Option<usize>,
+    mesh: Option<Arc<Mesh>>,
+    handle_request: impl Fn(T) -> Result<Vec<u8>> + Send + Sync + 'static,
+) {
     let config = build_server_config(key);
     let serve_connection = Arc::new(move |mut socket: &TcpStream, permit| {
         configure_socket(socket)?;
         let mut greeting = Greeting::default();
         socket.read_exact(&mut greeting)?;
         match (greeting, &mesh) {
-            (REQUEST_GREETING, _) => answer_requests(socket, permit, config.clone(), &handle_request),
+            (REQUEST_GREETING, _) => answer_requests(socket, permit, config.clone(), host_index, &handle_request),
             (MESH_GREETING, Some(mesh)) => mesh.accept_connection(socket.try_clone()?, permit),
             _ => bail!("unexpected greeting {greeting:?}"),
         }

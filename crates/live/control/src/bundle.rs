@@ -1,6 +1,6 @@
 //! The addresses of a run over several hosts, and the one file from which a host starts.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::Read;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::Path;
@@ -37,8 +37,23 @@ impl ClusterSettings {
         ClusterSettings { key, coordinator_address, host_addresses, joined_hosts: Arc::default() }
     }
 
+    /// The log has the address at which a host has joined, which `resume` may since have given to another host. The host with
+    /// the higher index then gets an unused port. That depends only on the hosts before it, so all processes choose the same.
     pub fn learn_hosts(&self, hosts: &[JoinedHost]) {
-        merge_joined_hosts(&mut self.joined_hosts.write(), hosts);
+        let mut joined_hosts = self.joined_hosts.write();
+        merge_joined_hosts(&mut joined_hosts, hosts);
+        let mut used_addresses = HashSet::from_iter(self.iter_initial_addresses());
+        for JoinedHost { address, .. } in joined_hosts.iter_mut() {
+            if used_addresses.contains(address) {
+                let first_port = self.coordinator_address.port();
+                *address = find_unused_address(address.ip(), first_port, &used_addresses).unwrap_or(*address);
+            }
+            used_addresses.insert(*address);
+        }
+    }
+
+    fn iter_initial_addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.host_addresses.iter().copied().chain([self.coordinator_address])
     }
 
     pub fn list_joined_hosts(&self) -> Vec<JoinedHost> {
@@ -58,10 +73,17 @@ impl ClusterSettings {
         self.host_addresses.get(host_index).copied().or_else(get_joined_address)
     }
 
-    /// The requests to an unknown host fail.
+    /// The requests to an unknown host fail, and so do those that reach another host.
     pub fn create_client(&self, host_index: HostIndex) -> Client {
-        Client::new(self.get_host_address(host_index).unwrap_or((Ipv4Addr::LOCALHOST, 0).into()), self.key)
+        let address = self.get_host_address(host_index).unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
+        Client::new(address, self.key).with_host_index(host_index)
     }
+}
+
+/// Returns the address of `ip` with the highest port below `first_port` that is not in `used_addresses`.
+fn find_unused_address(ip: IpAddr, first_port: u16, used_addresses: &HashSet<SocketAddr>) -> Result<SocketAddr> {
+    let mut addresses = (1..first_port).rev().map(|port| SocketAddr::new(ip, port));
+    addresses.find(|it| !used_addresses.contains(it)).with_context(|| format!("{ip} has no port below {first_port}"))
 }
 
 pub fn resolve_host(name: &str) -> Result<IpAddr> {
@@ -164,7 +186,8 @@ impl Bundle {
     }
 
     /// Gives the hosts in `names` those machines, and assigns the addresses again from `first_port` or else the same port as
-    /// before. The other hosts keep their IP addresses. The keys stay.
+    /// before. The other hosts keep their IP addresses. The keys stay. A joined host, even one that has left, gets another
+    /// port if the coordinator, an initial host or a node now has its address.
     pub fn relocate(&mut self, names: &BTreeMap<HostIndex, String>, first_port: Option<u16>) -> Result<()> {
         let first_port = first_port.unwrap_or(self.cluster.coordinator_address.port());
         let get_name =
@@ -173,16 +196,17 @@ impl Bundle {
         let (cluster, addresses) =
             assign_addresses(&self.plan.list_initial_hosts(&self.genesis.config), &hosts, first_port)?;
         let mut joined_hosts = self.cluster.list_joined_hosts();
-        for (&index, name) in names.range(hosts.len()..) {
-            let (position, ip) = (index - hosts.len(), resolve_host(name)?);
-            let host = &joined_hosts[position];
-            if host.address.ip() != ip || first_port != self.cluster.coordinator_address.port() {
-                let mut addresses = (1..first_port).rev().map(|port| SocketAddr::new(ip, port));
-                let address = addresses.find(|address| joined_hosts.iter().all(|it| it.address != *address));
-                joined_hosts[position].address =
-                    address.with_context(|| format!("{ip} has no port below {first_port}"))?;
+        let node_addresses = addresses.iter().flat_map(|node| [node.peer, node.api]);
+        let assigned_addresses = HashSet::<_>::from_iter(cluster.iter_initial_addresses().chain(node_addresses));
+        let has_port_changed = first_port != self.cluster.coordinator_address.port();
+        for position in 0..joined_hosts.len() {
+            let (name, address) = (names.get(&(hosts.len() + position)), joined_hosts[position].address);
+            let ip = name.map_or(Ok(address.ip()), |name| resolve_host(name))?;
+            if address.ip() != ip || (name.is_some() && has_port_changed) || assigned_addresses.contains(&address) {
+                let used_addresses = joined_hosts.iter().map(|host| host.address).collect();
+                joined_hosts[position].address = find_unused_address(ip, first_port, &used_addresses)?;
             }
-            joined_hosts[position].name.clone_from(name);
+            name.into_iter().for_each(|name| joined_hosts[position].name.clone_from(name));
         }
         self.cluster = ClusterSettings { key: self.cluster.key, ..cluster };
         self.cluster.learn_hosts(&joined_hosts);
@@ -193,9 +217,74 @@ impl Bundle {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
+    use std::net::TcpListener;
+
+    use slotsim_channel::{HostMismatch, serve_host_requests};
 
     use super::*;
+    use crate::setup::{create_genesis, create_unkeyed_config, parse_scenario};
+
+    fn create_joined_hosts(addresses: &[&str]) -> Vec<JoinedHost> {
+        let create_host = |(id, address): (u64, &&str)| {
+            let address: SocketAddr = address.parse().unwrap();
+            JoinedHost { id, name: address.ip().to_string(), address }
+        };
+        (1..).zip(addresses).map(create_host).collect()
+    }
+
+    /// Returns a bundle with initial hosts on 127.0.0.2 and 127.0.0.3, and the first port 10240.
+    fn create_bundle() -> Bundle {
+        let scenario = parse_scenario("slots = 1").unwrap();
+        let plan = Plan { hosts: vec!["127.0.0.2".into(), "127.0.0.3".into()], ..Plan::default() };
+        let node_hosts = plan.list_initial_hosts(&create_unkeyed_config(&scenario));
+        let (cluster, addresses) = assign_addresses(&node_hosts, &plan.hosts, 10_240).unwrap();
+        let (genesis, secrets) = create_genesis(&scenario, addresses).unwrap();
+        Bundle { cluster, plan, genesis, secrets, manifest: None, data_files: BTreeMap::new(), tasks: Vec::new() }
+    }
+
+    #[test]
+    fn relocation_gives_no_address_twice() {
+        for joined_port in 10_237..10_246 {
+            for first_port in [None, Some(10_239)] {
+                for moved_hosts in [&[1][..], &[1, 2], &[0, 1, 3]] {
+                    let (mut bundle, address) = (create_bundle(), format!("127.0.0.4:{joined_port}"));
+                    bundle.cluster.learn_hosts(&create_joined_hosts(&[&address, "127.0.0.4:10236"]));
+                    let names = moved_hosts.iter().map(|&index| (index, "127.0.0.4".into())).collect();
+                    bundle.relocate(&names, first_port).unwrap();
+                    let mut addresses = bundle.cluster.list_host_addresses();
+                    assert!(bundle.plan.joined_hosts.iter().map(|host| &host.address).eq(&addresses[2..]));
+                    addresses.extend(bundle.genesis.addresses.iter().flat_map(|node| [node.peer, node.api]));
+                    let distinct_count = HashSet::<_>::from_iter(&addresses).len();
+                    assert_eq!(distinct_count, addresses.len(), "{address}, {first_port:?}, {moved_hosts:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn logged_address_of_another_host_is_replaced_in_any_batch_size() {
+        let hosts = create_joined_hosts(&["127.0.0.4:10239", "127.0.0.4:10239", "127.0.0.3:10240", "127.0.0.5:10240"]);
+        let expected = ["127.0.0.4:10239", "127.0.0.4:10238", "127.0.0.3:10239", "127.0.0.5:10240"];
+        for first_count in 0..=hosts.len() {
+            let cluster = create_bundle().cluster;
+            (first_count..=hosts.len()).for_each(|count| cluster.learn_hosts(&hosts[..count]));
+            assert_eq!(cluster.list_host_addresses()[2..], expected.map(|address| address.parse().unwrap()));
+        }
+    }
+
+    #[test]
+    fn client_takes_no_answer_from_another_host() {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let (address, (sender, requests)) = (listener.local_addr().unwrap(), std::sync::mpsc::channel());
+        serve_host_requests(listener, key, 1, None, move |request: usize| Ok(sender.send(request).map(|()| vec![])?));
+        let cluster = ClusterSettings::new(key, address, vec![address; 2]);
+        let send_request = |index: usize| cluster.create_client(index).send_request::<()>(&index);
+        let mismatch: HostMismatch = send_request(0).unwrap_err().downcast().unwrap();
+        assert_eq!(mismatch, HostMismatch { expected_index: 0, actual_index: 1 });
+        send_request(1).unwrap();
+        Client::new(address, key).send_request::<()>(&2usize).unwrap();
+        assert_eq!(Vec::from_iter(requests.try_iter()), [1, 2]);
+    }
 
     #[test]
     fn assigns_distinct_ports_when_a_machine_is_listed_twice() {

@@ -247,6 +247,10 @@ impl Recovery {
                 }
                 Output::LearnHosts(hosts) => {
                     self.cluster_client.iter().for_each(|client| client.add_hosts(&hosts));
+                    // The client has replaced each logged address that another host has.
+                    let hosts = self.cluster_client.as_ref().map_or(hosts.clone(), |client| {
+                        client.cluster.list_joined_hosts().into_iter().take(hosts.len()).collect()
+                    });
                     self.plan.update(|plan| merge_joined_hosts(&mut plan.joined_hosts, &hosts))?;
                     self.update_bundle();
                 }

@@ -13,7 +13,7 @@ use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::Bundle;
 use slotsim_control::layout::{Layout, read_optional_file};
-use slotsim_control::plan::{Plan, merge_joined_hosts};
+use slotsim_control::plan::Plan;
 use slotsim_control::setup::parse_scenario;
 use slotsim_files::{Durability, replace_file};
 use slotsim_node::Genesis;
@@ -27,7 +27,7 @@ use slotsim_types::Slot;
 use crate::checking::create_recorder_options;
 use crate::options::DeploymentChanges;
 use crate::recovery::create_coordinator_settings;
-use crate::remote::{check_builds, introduce_standby, list_admitted_hosts};
+use crate::remote::{check_builds, introduce_standby, learn_joined_hosts, list_admitted_hosts};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A coordinator that runs reaches a new host well within this time.
@@ -47,6 +47,7 @@ impl BundledRun {
     /// Fails unless `path` is absent, empty or a directory of the run of the bundle at `bundle_path`.
     pub fn open(bundle_path: &Path, path: &Path) -> Result<BundledRun> {
         let bundle = Bundle::read_file(bundle_path)?;
+        learn_joined_hosts(&bundle.cluster)?;
         if list_partial_files(&bundle, path)?.is_some() {
             return Ok(BundledRun(bundle));
         }
@@ -191,7 +192,8 @@ pub(crate) fn add_joined_hosts(layout: &Layout, hosts: &[JoinedHost]) -> Result<
     if hosts.len() <= bundle.plan.joined_hosts.len() {
         return Ok(());
     }
-    merge_joined_hosts(&mut bundle.plan.joined_hosts, hosts);
+    bundle.cluster.learn_hosts(hosts);
+    bundle.plan.joined_hosts = bundle.cluster.list_joined_hosts();
     bundle.write_file(layout)
 }
 

@@ -7,6 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use slotsim_agent::messages::{HostStatus, Json, Request};
+use slotsim_channel::HostMismatch;
 use slotsim_clock::{ClockMode, get_monotonic_time};
 use slotsim_control::host_state::ClockFigures;
 use slotsim_control::plan::{Plan, PlanUpdate};
@@ -14,6 +15,7 @@ use slotsim_types::{MonotonicTime, Nanos};
 
 use super::cluster_client::{ClusterClient, HostClock};
 use super::request_timer::RequestTimer;
+use super::survey::notify_outdated_host;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The offset is that of the fastest of this many recent samples, whose queueing delay distorts it least.
@@ -94,6 +96,9 @@ pub fn send_plans(cluster_client: &ClusterClient, host_index: usize, slot_durati
         match &response {
             Ok(_) => timer = RequestTimer::default(),
             Err(error) => cluster_client.record_request_failure(host_index, &mut timer, "receive the plan", error),
+        }
+        if response.as_ref().is_err_and(|error| error.is::<HostMismatch>()) {
+            notify_outdated_host(&cluster_client.cluster, host_index, &plan);
         }
         if let Ok(Json(status)) = &response {
             if known_status.replace(status.clone()).is_some_and(|known| known.process_id != status.process_id) {

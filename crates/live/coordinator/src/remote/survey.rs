@@ -6,12 +6,13 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use slotsim_agent::messages::{HostStatus, Json, Request};
-use slotsim_agent::requests::{call_hosts, request_status};
+use slotsim_agent::messages::{HostStatus, JoinRequest, JoinResponse, Json, Request};
+use slotsim_agent::requests::{call_addresses, call_hosts, request_status};
+use slotsim_channel::Client;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::plan::{Plan, PlanUpdate};
-use slotsim_supervisor::ProcessId;
+use slotsim_supervisor::{HostIndex, ProcessId};
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -23,6 +24,18 @@ pub fn check_builds(plan: &Plan, hosts: &[HostStatus]) -> Result<()> {
         plan.clock == ClockMode::Wall || hosts.iter().all(|host| host.build_id == Some(build_id)),
         "the running hosts have another build of slotsim; copy their binary, or stop them first"
     );
+    Ok(())
+}
+
+/// Adds the joined hosts that the admitted hosts know to `cluster`. The log has only the address at which each has joined.
+pub fn learn_joined_hosts(cluster: &ClusterSettings) -> Result<()> {
+    let build = slotsim_results::get_build_id()?.to_string();
+    let request = Request::Join(Json(JoinRequest { build, host: None, origin: None }));
+    let responses = call_hosts(cluster, |mut client| client.send_request::<Json<JoinResponse>>(&request).ok()?.0.ok());
+    // Only an admitted host lists members.
+    for (joined_hosts, ..) in responses.into_iter().flatten().filter(|(_, _, members)| !members.is_empty()) {
+        cluster.learn_hosts(&joined_hosts);
+    }
     Ok(())
 }
 
@@ -56,7 +69,7 @@ pub fn release_hosts(cluster: &ClusterSettings, is_selected: impl Fn(&HostStatus
         }
         true
     };
-    for (index, has_exited) in call_hosts(cluster, release_host).into_iter().enumerate() {
+    for (index, has_exited) in call_addresses(cluster, release_host).into_iter().enumerate() {
         ensure!(
             has_exited,
             "the previous process of host {index} has not exited within {RELEASE_TIMEOUT:?}; end its `slotsim host`"
@@ -65,15 +78,28 @@ pub fn release_hosts(cluster: &ClusterSettings, is_selected: impl Fn(&HostStatus
     Ok(())
 }
 
+fn send_first_plan(client: &mut Client, process_id: ProcessId, plan: &Plan) {
+    let (coordinator_id, plan) = (plan.coordinator_id, Some(plan.clone()));
+    let update = Box::new(Json(PlanUpdate { coordinator_id, plan, genesis_monotonic_time: None }));
+    _ = client.send_request::<Json<HostStatus>>(&Request::Status { update: Some((process_id, update)) });
+}
+
+/// Sends `plan` to the process at the address of host `host_index`, which is another host, if it waits for its first plan. The
+/// process then finds that the addresses of its bundle are outdated, and exits.
+pub fn notify_outdated_host(cluster: &ClusterSettings, host_index: HostIndex, plan: &Plan) {
+    let Some(mut client) = cluster.get_host_address(host_index).map(|it| Client::new(it, cluster.key)) else { return };
+    if let Some(status) = request_status(&mut client).ok().filter(|status| status.plan_version.0 == 0) {
+        send_first_plan(&mut client, status.process_id, plan);
+    }
+}
+
 /// Sends `plan` to each host that has had none in two calls in a row, whose processes are in `waiting_processes`. A host starts
 /// its supervisor only then, and a standby would otherwise take it for silent. Returns false if a host knows that the run is complete.
 pub fn introduce_standby(cluster: &ClusterSettings, plan: &Plan, waiting_processes: &mut BTreeSet<ProcessId>) -> bool {
     let introduce_to_host = |mut client| {
         let status = request_status(&mut client).ok()?;
         if status.plan_version.0 == 0 && waiting_processes.contains(&status.process_id) {
-            let (coordinator_id, plan) = (plan.coordinator_id, Some(plan.clone()));
-            let update = Box::new(Json(PlanUpdate { coordinator_id, plan, genesis_monotonic_time: None }));
-            _ = client.send_request::<Json<HostStatus>>(&Request::Status { update: Some((status.process_id, update)) });
+            send_first_plan(&mut client, status.process_id, plan);
         }
         Some(status)
     };
@@ -122,6 +148,18 @@ mod tests {
         proxy_address
     }
 
+    /// Returns the bundle of a run with one host at `address`.
+    fn create_bundle(key: ServiceKey, address: SocketAddr) -> Bundle {
+        let scenario = parse_scenario("slots = 1").unwrap();
+        let node_address = slotsim_node::NodeAddress { peer: address, api: address };
+        let node_addresses = vec![node_address; create_unkeyed_config(&scenario).get_node_count()];
+        let (genesis, secrets) = create_genesis(&scenario, node_addresses).unwrap();
+        let cluster = ClusterSettings::new(key, address, vec![address]);
+        let plan = Plan { hosts: vec!["127.0.0.1".into()], ..Plan::default() };
+        let (manifest, data_files, tasks) = Default::default();
+        Bundle { cluster, plan, genesis, secrets, manifest, data_files, tasks }
+    }
+
     #[test]
     fn host_of_another_release_is_an_error_unless_it_belongs_to_another_run() {
         let [key, other_key] = [(); 2].map(|()| ServiceKey::generate().unwrap());
@@ -136,16 +174,29 @@ mod tests {
     fn join_beside_a_host_of_another_release_names_the_cause() {
         let (key, directory) = (ServiceKey::generate().unwrap(), tempfile::tempdir().unwrap());
         let (address, layout) = (start_earlier_service(key), Layout::new(directory.path()).unwrap());
-        let scenario = parse_scenario("slots = 1").unwrap();
-        let node_address = slotsim_node::NodeAddress { peer: address, api: address };
-        let node_addresses = vec![node_address; create_unkeyed_config(&scenario).get_node_count()];
-        let (genesis, secrets) = create_genesis(&scenario, node_addresses).unwrap();
-        let cluster = ClusterSettings::new(key, address, vec![address]);
-        let plan = Plan { hosts: vec!["127.0.0.1".into()], ..Plan::default() };
-        let (manifest, data_files, tasks) = Default::default();
-        Bundle { cluster, plan, genesis, secrets, manifest, data_files, tasks }.write_file(&layout).unwrap();
+        create_bundle(key, address).write_file(&layout).unwrap();
         let role = HostRole::Join { address: None };
         let error = run_cluster_host(&layout.get_bundle_path(), role, directory.path(), Duration::ZERO).unwrap_err();
         assert!(error.to_string().contains("host 0 (127.0.0.1) runs another release"), "{error}");
+    }
+
+    #[test]
+    fn takeover_gets_the_addresses_of_joined_hosts_from_admitted_hosts() {
+        for (members, expected_count) in [(vec![0, 1], 1), (Vec::new(), 0)] {
+            let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+            let (address, directory) = (listener.local_addr().unwrap(), tempfile::tempdir().unwrap());
+            let host = slotsim_supervisor::JoinedHost { id: 1, name: "b".into(), address: ([127, 0, 0, 2], 0).into() };
+            let response = Json(JoinResponse::Ok((vec![host], Vec::new(), members)));
+            serve_requests(listener, key, None, move |_: Request| Ok(borsh::to_vec(&response)?));
+            let layout = Layout::new(directory.path()).unwrap();
+            let mut bundle = create_bundle(key, address);
+            bundle.write_file(&layout).unwrap();
+            bundle.genesis.write_file(&layout.get_genesis_path()).unwrap();
+            std::fs::write(directory.path().join(slotsim_results::MANIFEST_FILE), "").unwrap();
+            let mut run = crate::takeover::BundledRun::open(&layout.get_bundle_path(), directory.path()).unwrap();
+            run.create_directory(directory.path()).unwrap();
+            bundle = Bundle::read_file(&layout.get_bundle_path()).unwrap();
+            assert_eq!(bundle.plan.joined_hosts.len(), expected_count);
+        }
     }
 }
