@@ -13,7 +13,7 @@ use slotsim_checkpoint::PartStore;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::Layout;
-use slotsim_control::plan::{Plan, PlanUpdate};
+use slotsim_control::plan::{Plan, PlanUpdate, merge_joined_hosts};
 use slotsim_rebuild::RebuildClient;
 use slotsim_replication::SupervisorHandle;
 use slotsim_scenario::Scenario;
@@ -222,7 +222,12 @@ impl DataService {
         }
         let plan = self.plan.lock();
         let members = plan.iter_members().filter(|_| plan.is_admitted()).collect();
-        Ok(Ok((self.cluster.list_joined_hosts(), plan.membership.lost_hosts.keys().copied().collect(), members)))
+        let mut joined_hosts = self.cluster.list_joined_hosts();
+        // The caller may hold the address of a host that only the coordinator has read from the logs, and that the admission needs.
+        if !plan.is_admitted() && plan.joined_hosts.starts_with(&joined_hosts) {
+            merge_joined_hosts(&mut joined_hosts, &plan.joined_hosts);
+        }
+        Ok(Ok((joined_hosts, plan.membership.lost_hosts.keys().copied().collect(), members)))
     }
 
     fn serve_events(
@@ -441,6 +446,16 @@ mod tests {
         let is_answered = |mut client| request_status(&mut client).is_ok();
         assert_eq!(crate::requests::call_hosts(&cluster, is_answered), [false, true]);
         assert_eq!(call_addresses(&cluster, is_answered), [true, true]);
+    }
+
+    #[test]
+    fn waiting_host_tells_a_joining_one_the_hosts_of_the_plan() {
+        let root = tempfile::tempdir().unwrap();
+        let (service, address) = (create_service(&root), ([127, 0, 0, 2], 1).into());
+        let expected = vec![slotsim_supervisor::JoinedHost { id: 1, name: "b".into(), address }];
+        service.plan.lock().joined_hosts.clone_from(&expected);
+        let response = service.answer_join(JoinRequest { build: String::new(), host: None, origin: None });
+        assert_eq!(response.unwrap().unwrap().0, expected);
     }
 
     #[test]

@@ -234,7 +234,7 @@ mod tests {
 
     /// Returns a bundle with initial hosts on 127.0.0.2 and 127.0.0.3, and the first port 10240.
     fn create_bundle() -> Bundle {
-        let scenario = parse_scenario("slots = 1").unwrap();
+        let scenario = parse_scenario("slots = 1\nvalidators.count = 4\nbuilders.count = 1").unwrap();
         let plan = Plan { hosts: vec!["127.0.0.2".into(), "127.0.0.3".into()], ..Plan::default() };
         let node_hosts = plan.list_initial_hosts(&create_unkeyed_config(&scenario));
         let (cluster, addresses) = assign_addresses(&node_hosts, &plan.hosts, 10_240).unwrap();
