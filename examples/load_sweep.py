@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pandas as pd
 
-FORMAT_VERSIONS = (1, 2, 3, 4)
+FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6)
 
 
 def read_varied_keys(directory: Path) -> list[str]:
@@ -38,13 +38,12 @@ def load_differences(directory: Path) -> pd.DataFrame:
 
 
 def load_slots(directory: Path, columns: list[str]) -> pd.DataFrame:
-    """Returns `columns` of every slot of every run, with the varied keys and seed."""
+    """Returns `columns` of every slot, with the varied keys and seed. It omits the runs without `slots.parquet`."""
     runs = load_runs(directory)[[*read_varied_keys(directory), "seed", "run"]]
-    tables = [
-        pd.read_parquet(directory / "runs" / Path(run).name / "slots.parquet", columns=columns).assign(run=run)
-        for run in runs["run"]
-    ]
-    return runs.merge(pd.concat(tables), on="run", suffixes=("", "_of_slot"))
+    paths = {run: directory / "runs" / Path(run).name / "slots.parquet" for run in runs["run"]}
+    tables = [pd.read_parquet(path, columns=columns).assign(run=run) for run, path in paths.items() if path.exists()]
+    slots = pd.concat(tables) if tables else pd.DataFrame(columns=[*columns, "run"])
+    return runs.merge(slots, on="run", suffixes=("", "_of_slot"))
 
 
 def main() -> None:
@@ -68,10 +67,12 @@ def main() -> None:
         print(differences[differences["metric"] == metric].to_string(index=False))
     except FileNotFoundError:
         print(f"This sweep has no differences.parquet; `slotsim report {directory}` writes it.")
-    print("\nSlots by reason")
     slots = load_slots(directory, ["reason"])
-    counts = slots.groupby([*keys, "reason"]).size()
-    print(counts.unstack(fill_value=0).to_string())
+    print(f"\nSlots by reason, in {slots['run'].nunique()} of {len(load_runs(directory))} runs")
+    if slots.empty:
+        print("No run has a slots.parquet with rows; `--keep summary` removes that file.")
+    else:
+        print(slots.groupby([*keys, "reason"]).size().unstack(fill_value=0).to_string())
 
 
 if __name__ == "__main__":
