@@ -45,7 +45,7 @@ On the engine, `standard` with 40 validators and 4 builders gave (26%, 28%] afte
 0.248% [0.179, 0.316] and 0.078% [0.064, 0.099].
 
 Two designs were rejected without a measurement. Confirming on many short runs would fill the cores more evenly, but it changes the question: the
-25 scripted no-ops of `standard` are 0.5% of 5,000 slots and 5% of 500. A run is therefore a whole period of the faults. Fitting a curve through all
+25 scripted no-ops of `standard` are 0.5% of 5,000 slots and 5% of 500. A run is therefore the whole scenario, unless `--slots` shortens it. Fitting a curve through all
 trials would use the data better, but its interval would hold only if the tail had the fitted shape, and measured provers promise no shape.
 
 Batches have 16 or 32 runs on any machine, so the result does not depend on the thread count. A batch of 16 leaves half of 32 cores idle.

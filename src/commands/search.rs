@@ -41,7 +41,7 @@ pub struct Arguments {
     /// The first seed [default: the scenario's]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// The slots of each run [default: the scenario's, cut to a whole period of its faults of at least 1000]
+    /// The slots of each full run. The answer holds for this length [default: the scenario's]
     #[arg(long, value_name = "N")]
     slots: Option<u64>,
     /// Overrides a scenario key in every run. Repeatable

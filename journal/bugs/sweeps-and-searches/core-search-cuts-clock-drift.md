@@ -11,3 +11,5 @@
 **Cost.** These searches run the whole scenario.
 
 **Test.** `clock_drift_is_cut_only_if_it_restarts` in `crates/study/search/src/space.rs`. It was seen to fail without the fix.
+
+**Superseded.** [The default cut is removed](t4core-search-cuts-length-dependent-metric.md), and `only_the_slots_option_shortens_the_runs` replaces the tests of its rules.

@@ -11,3 +11,5 @@
 **Cost.** These searches run the whole scenario.
 
 **Test.** `settings_that_depend_on_the_run_length_prevent_the_cut` in `crates/study/search/src/space.rs`, and `truncation_lists_the_changes_of_a_later_fork_as_dropped` in `crates/model/scenario/tests/scenario/fork.rs`. They were seen to fail without the fix.
+
+**Superseded.** [The default cut is removed](t4core-search-cuts-length-dependent-metric.md), and `only_the_slots_option_shortens_the_runs` replaces the tests of its rules.

@@ -12,3 +12,5 @@ value rarely exists, and a length for each value would unpair the runs.
 **Tests.** `varied_schedule_prevents_the_cut`. The finder's script passes.
 
 **Cost.** Such searches simulate whole runs unless `--slots` is given: 10,000 slots instead of 1,000 in the finder's case.
+
+**Superseded.** [The default cut is removed](t4core-search-cuts-length-dependent-metric.md), and `only_the_slots_option_shortens_the_runs` replaces the tests of its rules.

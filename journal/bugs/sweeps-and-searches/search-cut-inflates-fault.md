@@ -13,3 +13,5 @@ unless the scenario has 100 whole ones.
 **Tests.** `fault_with_a_duration_is_cut_only_if_it_recurs` and `incomplete_last_period_prevents_the_cut_unless_it_is_negligible`. Both fail without the fix.
 
 **Cost.** These searches use the whole scenario unless they have `--slots`. That includes such a fault of the `proposer`, although it recurs in each slot.
+
+**Superseded.** [The default cut is removed](t4core-search-cuts-length-dependent-metric.md), and `only_the_slots_option_shortens_the_runs` replaces the tests of its rules.

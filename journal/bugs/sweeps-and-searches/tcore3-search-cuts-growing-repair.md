@@ -11,3 +11,5 @@
 **Test.** `disk_damage_and_retention_prevent_the_cut`, which failed without the rule for retention; the other rule was not removed alone. The finder's search now runs all 8,000 slots, finds the violation and exits with 1, which its script reports as a harness error.
 
 **Cost.** Such searches run whole scenarios unless `--slots` is given.
+
+**Superseded.** [The default cut is removed](t4core-search-cuts-length-dependent-metric.md), and `only_the_slots_option_shortens_the_runs` replaces the tests of its rules.

@@ -3,17 +3,10 @@
 use crate::Variable;
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_core::voting::list_rule_names;
-use slotsim_scenario::{
-    FaultKind, FaultSettings, FileCache, NodeAction, Overrides, Scenario, Settings, settings::RowOrder, units::Share,
-};
+use slotsim_scenario::{FileCache, Overrides, Scenario, Settings};
 use slotsim_sweep::Dimension;
 use slotsim_types::MILLISECOND;
 use std::collections::BTreeSet;
-
-/// By default, a longer scenario is cut to the first whole period of its faults from this length on.
-const MIN_CUT_SLOT_COUNT: u64 = 1000;
-/// With this many periods in a scenario, an incomplete last one changes the share of a fault by at most 1%.
-const MIN_PERIOD_COUNT: u64 = 100;
 
 pub struct Space {
     /// A TOML file or a built-in name.
@@ -21,7 +14,7 @@ pub struct Space {
     pub assignments: Vec<String>,
     pub dimensions: Vec<Dimension>,
     pub first_seed: u64,
-    /// The length of the runs for which a result holds.
+    /// The length of the runs for which a result holds. It is the scenario's, because any metric can depend on it.
     pub slot_count: u64,
     /// The faults that `--slots` drops or shortens at any value.
     pub dropped_faults: BTreeSet<String>,
@@ -42,7 +35,7 @@ impl Space {
             assignments: overrides.assignments,
             dimensions: Vec::new(),
             first_seed: settings.seed,
-            slot_count: overrides.slots.unwrap_or_else(|| choose_slot_count(settings)),
+            slot_count: settings.slots,
             dropped_faults: BTreeSet::new(),
             data_file_descriptions: BTreeSet::new(),
             requested_slot_count: overrides.slots,
@@ -68,9 +61,6 @@ impl Space {
                 space
                     .data_file_descriptions
                     .extend(varied.get_settings().data_files.iter().map(|file| file.description.clone()));
-                if get_cut_inputs(varied.get_settings()) != get_cut_inputs(settings) {
-                    space.slot_count = settings.slots;
-                }
             }
             space.dimensions.push(dimension);
         }
@@ -101,7 +91,7 @@ impl Space {
         Ok(self.load_scenario(&assignments, seed_offset)?.truncate_slots(slot_count, &list_rule_names())?)
     }
 
-    /// Returns the scenario as `run` would load it, before any cut.
+    /// Returns the scenario as `run` would load it.
     fn load_scenario(&self, assignments: &[String], seed_offset: u64) -> Result<Scenario> {
         let overrides = Overrides {
             assignments: [&self.assignments, assignments].concat(),
@@ -120,58 +110,6 @@ impl Space {
         let pairs = self.dimensions.iter().zip(self.list_labels(point));
         pairs.map(|(dimension, label)| format!("{}={label}", dimension.key)).collect::<Vec<_>>().join(", ")
     }
-}
-
-/// Returns the settings on which [`choose_slot_count`] depends.
-fn get_cut_inputs(settings: &Settings) -> impl PartialEq {
-    let scheduled_faults = settings.faults.iter().filter(|fault| fault.slots.is_some());
-    let schedules: Vec<_> = scheduled_faults.map(|fault| (&fault.slots, fault.every, fault.until)).collect();
-    (schedules, settings.faults.iter().any(has_initial_occurrence), needs_every_slot(settings))
-}
-
-/// Returns whether the first slots differ from the later ones by something other than the last period's faults: by their
-/// rows, their overrides, a fork, a backlog or a penalty that accumulates, payloads that expire, or a repair that grows with
-/// the history.
-fn needs_every_slot(settings: &Settings) -> bool {
-    (settings.workload.table.is_some() && settings.workload.order == RowOrder::Sequence)
-        || !settings.payload.overrides.is_empty()
-        || !settings.prover.overrides.is_empty()
-        || !settings.before.is_empty()
-        || settings.transactions.is_some()
-        || settings.protocol.noop_target.is_some()
-        || settings.protocol.custody_retention_slots.is_some_and(|slot_count| slot_count < settings.slots)
-        || settings
-            .faults
-            .iter()
-            .filter_map(FaultSettings::find_disk_mode)
-            .any(|mode| NodeAction::Restart(mode).is_disk_damage())
-}
-
-/// Returns whether `fault` has no `slots`, is drawn in most slots, and changes during an occurrence: it ends after a
-/// `duration`, or its clock error grows. Consecutive slots are one occurrence, so it recurs rarely or never, and a shorter
-/// run has only its start.
-fn has_initial_occurrence(fault: &FaultSettings) -> bool {
-    let varies_over_time = fault.duration.is_some() || fault.kind == FaultKind::ClockDrift;
-    fault.slots.is_none() && varies_over_time && fault.probability.unwrap_or(Share::ONE).0 > Share::ONE.0 / 2
-}
-
-/// Returns a run length in which every fault and every workload row has the same share of the slots as in the whole scenario.
-fn choose_slot_count(settings: &Settings) -> u64 {
-    if needs_every_slot(settings) {
-        return settings.slots;
-    }
-    let is_representative = |slot_count: &u64| {
-        settings.faults.iter().all(|fault| match (&fault.slots, fault.every, fault.until) {
-            (None, ..) => !has_initial_occurrence(fault),
-            (Some(slots), Some(period), None) => {
-                slot_count.is_multiple_of(period)
-                    && slots.get_last() <= period
-                    && (settings.slots.is_multiple_of(period) || settings.slots / period >= MIN_PERIOD_COUNT)
-            }
-            _ => false,
-        })
-    };
-    (MIN_CUT_SLOT_COUNT..settings.slots).find(is_representative).unwrap_or(settings.slots)
 }
 
 #[cfg(test)]
@@ -202,83 +140,26 @@ mod tests {
     }
 
     #[test]
-    fn varied_schedule_prevents_the_cut() {
-        for (variable, expected) in [
-            ("faults.0.every=500..5000", 50_000),
-            ("faults.0.slots=3,4", 50_000),
-            ("attack=none(),late(faults.1.kind=vanish,faults.1.slots=2000)", 50_000),
-            ("faults.0.probability=10%..90%", 1000),
+    fn only_the_slots_option_shortens_the_runs() {
+        for assignment in [
+            "seed=1",
+            "faults=[]",
+            "faults=[{kind='withhold-proof',probability='35%'}]",
+            "faults=[{kind='vanish',slots='3'}]",
+            "faults=[{kind='vanish',slots='1-400',every=1100}]",
+            "faults=[{kind='crash',validators='all',slots='1000',every=1000}]",
+            "faults=[{kind='crash',validators='0-1',slots='10',every=1000,disk='empty'}]",
+            "faults=[{kind='crash',validators='0-1',duration='240s'}]",
+            "faults=[{kind='clock-drift',validators='0-1',amount='25us'}]",
+            "before=[{slot=1001,prover.cost='50ms'}]",
+            "transactions.rate=100",
+            "protocol.noop_target='1%'",
+            "protocol.custody_retention_slots=2000",
         ] {
-            let space = create_space("standard", &["faults=[{kind='vanish',slots='3',every=500}]"], None, &[variable]);
-            assert_eq!(space.unwrap().slot_count, expected, "{variable}");
-        }
-    }
-
-    #[test]
-    fn fault_with_a_duration_is_cut_only_if_it_recurs() {
-        for (keys, variable, expected) in [
-            ("", "builders.count=2,3", 1000),
-            (",duration='240s'", "builders.count=2,3", 50_000),
-            (",duration='240s',probability='99.9%'", "builders.count=2,3", 50_000),
-            (",duration='1s',probability='10%'", "faults.0.duration=1s,2s", 1000),
-            (",duration='1s',probability='10%'", "faults.0.probability=10%..100%", 50_000),
-            ("", "faults.0.duration=1s..240s", 50_000),
-        ] {
-            let faults = format!("faults=[{{kind='crash',validators='0-1'{keys}}}]");
-            let space = create_space("standard", &[&faults], None, &[variable]);
-            assert_eq!(space.unwrap().slot_count, expected, "{keys} {variable}");
-        }
-    }
-
-    #[test]
-    fn clock_drift_is_cut_only_if_it_restarts() {
-        for (keys, variable, expected) in [
-            ("'clock-drift'", "faults.0.amount=25us,200us", 50_000),
-            ("'clock-drift',probability='10%'", "faults.0.amount=25us,200us", 1000),
-            ("'clock-drift',slots='1-10',every=100", "faults.0.amount=25us,200us", 1000),
-            ("'clock-offset'", "faults.0.amount=25us,200us", 1000),
-            ("'clock-offset'", "faults.0.kind=clock-offset,clock-drift", 50_000),
-        ] {
-            let faults = format!("faults=[{{kind={keys},validators='0-1',amount='25us'}}]");
-            let space = create_space("standard", &[&faults], None, &[variable]);
-            assert_eq!(space.unwrap().slot_count, expected, "{keys} {variable}");
-        }
-    }
-
-    #[test]
-    fn disk_damage_and_retention_prevent_the_cut() {
-        for (disk, variable, expected) in [
-            ("keep", "builders.count=2,3", 1000),
-            ("drop-unsynced", "builders.count=2,3", 1000),
-            ("empty", "builders.count=2,3", 50_000),
-            ("corrupt", "builders.count=2,3", 50_000),
-            ("keep", "faults.0.disk=keep,stale", 50_000),
-            ("keep", "protocol.custody_retention_slots=2000,3000", 50_000),
-        ] {
-            let faults = format!("faults=[{{kind='crash',validators='0-1',slots='10',every=1000,disk='{disk}'}}]");
-            let space = create_space("standard", &[&faults], None, &[variable]);
-            assert_eq!(space.unwrap().slot_count, expected, "{disk} {variable}");
-        }
-    }
-
-    #[test]
-    fn incomplete_last_period_prevents_the_cut_unless_it_is_negligible() {
-        for (slot_count, expected) in [(1400, 1400), (2000, 1000), (99_400, 99_400), (100_400, 1000)] {
-            let assignments = [&format!("slots={slot_count}"), "faults=[{kind='vanish',slots='1-400',every=1000}]"];
-            assert_eq!(create_space("standard", &assignments, None, &[]).unwrap().slot_count, expected);
-        }
-    }
-
-    #[test]
-    fn settings_that_depend_on_the_run_length_prevent_the_cut() {
-        for (assignment, variable) in [
-            ("before=[{slot=1001,prover.cost='50ms'}]", "protocol.sample_count=4,8"),
-            ("transactions.rate=100", "builders.count=2,3"),
-            ("protocol.noop_target='1%'", "builders.count=2,3"),
-            ("seed=1", "protocol.noop_target=1%,2%"),
-        ] {
-            let space = create_space("standard", &["faults=[]", assignment], None, &[variable]);
-            assert_eq!(space.unwrap().slot_count, 50_000, "{assignment} {variable}");
+            for (slots, expected) in [(None, 50_000), (Some(3000), 3000)] {
+                let space = create_space("standard", &[assignment], slots, &["protocol.sample_count=4,8"]).unwrap();
+                assert_eq!(space.slot_count, expected, "{assignment}");
+            }
         }
     }
 
@@ -318,29 +199,5 @@ mod tests {
         let variables = ["prover.cost.lognormal.sigma=0.1,0.2", "prover.cost=1ms,2ms"];
         let error = create_space("standard", &[], None, &variables).err().unwrap();
         assert_eq!(error.to_string(), "`prover.cost` is varied twice");
-    }
-
-    #[test]
-    fn default_run_length_covers_a_workload_in_sequence() {
-        for (order, expected) in [("sequence", 50_000), ("random", 1000)] {
-            let table = r#"workload.table={source="a.csv",csv="proving_ms,payload_bytes\n1000,5000\n"}"#;
-            let assignments = vec![table.into(), format!("workload.order={order}"), "faults=[]".into()];
-            let space = Space::new("standard".into(), Overrides { assignments, ..Default::default() }, Vec::new());
-            assert_eq!(space.unwrap().slot_count, expected);
-        }
-    }
-
-    #[test]
-    fn default_run_length_keeps_the_share_of_every_fault() {
-        for (faults, expected) in [
-            ("", 1000),
-            ("{kind='vanish',probability='1%'}", 1000),
-            ("{kind='vanish',slots='3',every=300},{kind='omit-proof',slots='1',every=500}", 1500),
-            ("{kind='vanish',slots='3'}", 50_000),
-            ("{kind='vanish',slots='3',every=4,until=100}", 50_000),
-        ] {
-            let overrides = Overrides { assignments: vec![format!("faults=[{faults}]")], ..Default::default() };
-            assert_eq!(Space::new("standard".into(), overrides, Vec::new()).unwrap().slot_count, expected, "{faults}");
-        }
     }
 }
