@@ -8,6 +8,7 @@ use anyhow::Result;
 use slotsim_inspect::Fork;
 use slotsim_results::{RunDirectory, verify_input_files};
 use slotsim_scenario::FileCache;
+use slotsim_types::Slot;
 
 use crate::engine::{drive_virtual, finish_run};
 use crate::output::NewRun;
@@ -44,6 +45,9 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let run = NewRun::create(output.as_deref(), || fork.create_directory(output.as_deref()))?;
     let (slot_count, path) = (fork.scenario.get_slot_count(), run.directory.get_path().display());
     eprintln!("fork of {name} at slot {slot}: {slot_count} slots, virtual; results in {path}");
+    for kind in fork.scenario.get_fault_schedule().list_ended_new_faults(Slot(slot)) {
+        eprintln!("warning: the new {kind} fault is not injected, because it ends before slot {slot}");
+    }
     let result = drive_virtual(threads.map(usize::from), |options| fork.run_in(&run.directory, options));
     match result.is_ok().then(|| fork.find_differing_slot(&run.directory)) {
         None | Some(Ok(None)) => {}

@@ -69,6 +69,17 @@ impl FaultSchedule {
         self.faults.iter().filter(|fault| fault.has_random_nodes()).map(|fault| fault.timing.seed)
     }
 
+    /// Returns the kind of each fault that the fork at `slot` adds, and that ends before that slot.
+    pub fn list_ended_new_faults(&self, slot: Slot) -> Vec<FaultKind> {
+        let earlier_faults = self.faults.iter().filter(|fault| fault.timing.configured_slots.start < slot.0);
+        let is_ended_and_new = |fault: &&FaultEntry| {
+            fault.timing.configured_slots.start == slot.0
+                && fault.timing.has_ended_before(slot)
+                && !earlier_faults.clone().any(|earlier| fault.is_version_of(earlier))
+        };
+        self.faults.iter().filter(is_ended_and_new).map(|fault| fault.kind).collect()
+    }
+
     /// Makes this schedule equal `earlier` before `slot`.
     fn prepend_schedule(&mut self, slot: Slot, earlier: &FaultSchedule) {
         let mut removed_faults = earlier.faults.clone();
@@ -77,11 +88,15 @@ impl FaultSchedule {
             if let Some(index) = removed_faults.iter().position(|earlier| fault.is_continuation_of(earlier)) {
                 let FaultEntry { timing, inherited_clock_offset, .. } = removed_faults.remove(index);
                 fault.timing.configured_slots.start = timing.configured_slots.start;
+                fault.timing.min_window_slot = timing.min_window_slot;
                 fault.inherited_clock_offset = inherited_clock_offset;
             } else {
                 fault.timing.configured_slots.start = slot.0;
                 changed_faults.push(fault);
             }
+        }
+        for fault in &mut changed_faults {
+            fault.timing.min_window_slot = fault.find_min_window_slot(&removed_faults, &self.context);
         }
         let mut drifts = Vec::from_iter(removed_faults.iter().filter(|fault| fault.kind == FaultKind::ClockDrift));
         for fault in changed_faults.into_iter().filter(|fault| fault.kind == FaultKind::ClockDrift) {

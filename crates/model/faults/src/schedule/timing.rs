@@ -25,6 +25,8 @@ pub(super) struct FaultTiming {
     pub lifetime: Range<ProtocolTime>,
     /// The slots between the fork that added the fault and the one that removed it.
     pub configured_slots: Range<u64>,
+    /// No window starts before this slot. It is that of the fork that added a fault without `slots`, and otherwise 0.
+    pub min_window_slot: u64,
 }
 
 impl FaultTiming {
@@ -78,6 +80,7 @@ impl FaultTiming {
             is_per_slot: settings.has_proposer(),
             lifetime: injected_at..ProtocolTime::MAX,
             configured_slots: 0..u64::MAX,
+            min_window_slot: 0,
         })
     }
 
@@ -95,7 +98,7 @@ impl FaultTiming {
         // Any earlier start gives the same result: `offset` has passed, and so has `duration`.
         let first_slot =
             self.find_window_start(slot, 2 + self.duration.unwrap_or(0) as u64 / self.slot_duration as u64)?;
-        let start = (self.get_slot_start(first_slot) + self.offset).max(self.lifetime.start);
+        let start = (self.get_slot_start(first_slot.max(self.min_window_slot)) + self.offset).max(self.lifetime.start);
         let end = self.duration.map_or(ProtocolTime::MAX, |duration| start + duration).min(self.lifetime.end);
         Some(start.max(self.get_slot_start(slot.0))..end.min(self.get_slot_start(slot.0 + 1)))
             .filter(|times| !times.is_empty() && self.configured_slots.contains(&slot.0))
@@ -145,6 +148,15 @@ impl FaultTiming {
     /// Returns whether the fault may apply in any of `slots`.
     pub fn overlaps(&self, slots: &Range<u64>) -> bool {
         self.find_range(slots.start).is_some_and(|range| *range.start() < slots.end)
+    }
+
+    /// Returns whether the last window ends before `slot`, whatever the draws are.
+    pub fn has_ended_before(&self, slot: Slot) -> bool {
+        self.find_range(slot.0).is_none_or(|range| {
+            let is_last_window =
+                !self.is_per_slot && self.probability == Share::ONE && self.find_range(range.end() + 1).is_none();
+            is_last_window && *range.start() < slot.0 && self.get_window_times(slot).is_none()
+        })
     }
 
     /// Returns the index of the repetition by `every` that contains `slot`.

@@ -166,6 +166,81 @@ fn clock_drift_continues_from_its_offset_at_the_fork() {
     assert_eq!(list_offsets(&added.unwrap()), [0, 20, 220, 320]);
 }
 
+/// Returns the half-open ranges of half slots in which a fault shifts the clock of validator 0.
+fn list_offset_ranges(scenario: &Scenario) -> Vec<(i64, i64)> {
+    let mut ranges: Vec<(i64, i64)> = Vec::new();
+    for index in 2..122 {
+        let time = ProtocolTime::from_nanos(index * SLOT_DURATION / 2);
+        if scenario.get_fault_schedule().get_local_faults(NodeId(0), time).clock_offset != 0 {
+            match ranges.last_mut() {
+                Some((_, end)) if *end == index => *end += 1,
+                _ => ranges.push((index, index + 1)),
+            }
+        }
+    }
+    ranges
+}
+
+fn format_offset_faults(keys: &[&str]) -> String {
+    let faults = Vec::from_iter(keys.iter().map(|keys| format!("{{kind='clock-offset',amount='5ms',{keys}}}")));
+    format!("faults=[{}]", faults.join(","))
+}
+
+#[test]
+fn new_fault_without_slots_starts_at_the_fork() {
+    let short = "validators='0-1',duration='3s'";
+    for (source_keys, fork_keys, expected) in [
+        (&[][..], &[short][..], &[(40, 45)][..]),
+        (&[], &["validators='0-1',duration='3s',offset='50%'"], &[(41, 46)]),
+        (&[], &["validators='0-1',offset='50%'"], &[(41, 122)]),
+        (&[short], &["validators='0-2',duration='3s'"], &[(2, 7), (40, 45)]),
+        (&[short], &[short, short], &[(2, 7), (40, 45)]),
+        // These do not start again: an unchanged fault, one with other draws, one in progress, and one with `slots`.
+        (&[short], &[short], &[(2, 7)]),
+        (&["validators='5-6'", short], &[short], &[(2, 7)]),
+        (&["validators='0-1',duration='60s'"], &["validators='0-2',duration='36s'"], &[(2, 62)]),
+        (
+            &["validators='0-1',slots='10-30',duration='3s'"],
+            &["validators='0-2',slots='10-30',duration='3s'"],
+            &[(20, 25)],
+        ),
+    ] {
+        let source = parse_text(TEXT, &[&format_offset_faults(source_keys)]).unwrap();
+        let fork = fork_scenario(&source, 20, &[&format_offset_faults(fork_keys)]).unwrap();
+        assert_eq!(list_offset_ranges(&fork), expected, "{source_keys:?} {fork_keys:?}");
+        for slot in [15, 21, 40] {
+            let second_fork = fork_scenario(&fork, slot, &["prover.cost=1s"]).unwrap();
+            assert_eq!(list_offset_ranges(&second_fork), expected, "{source_keys:?} {fork_keys:?} {slot}");
+        }
+    }
+}
+
+#[test]
+fn lists_a_new_fault_that_ends_before_the_fork() {
+    let source = parse_text(TEXT, &[]).unwrap();
+    let count_ended_faults = |slot, assignment: &str| {
+        let fork = fork_scenario(&source, slot, &[assignment]).unwrap();
+        fork.get_fault_schedule().list_ended_new_faults(Slot(slot)).len()
+    };
+    for (keys, is_listed) in [
+        ("slots='5-19'", true),
+        ("slots='5',every=5,until=19", true),
+        ("slots='5-30',duration='18s'", true),
+        ("slots='5-20'", false),
+        ("slots='5-30',duration='19s'", false),
+        ("slots='5-30',duration='1s',probability='50%'", false),
+        ("slots='5-30',duration='1s',every=40", false),
+        ("slots='50'", false),
+    ] {
+        let assignment = format_offset_faults(&[&format!("validators='0-1',{keys}")]);
+        assert_eq!(count_ended_faults(20, &assignment), usize::from(is_listed), "{keys}");
+    }
+    // A fork can end a fault of its source, or keep one that has ended.
+    for (slot, assignment) in [(20, "faults.1.slots=10-19"), (20, "faults.1.duration=1s"), (50, "prover.cost=1s")] {
+        assert_eq!(count_ended_faults(slot, assignment), 0, "{assignment}");
+    }
+}
+
 #[test]
 fn truncation_lists_the_changes_of_a_later_fork_as_dropped() {
     let fork = fork_scenario(&parse_text("slots = 60", &[]).unwrap(), 31, &["prover.cost=1s"]).unwrap();
