@@ -726,6 +726,33 @@ fn request_that_fails_after_its_hedge_timeout_is_repeated_before_its_backoff_end
     node.assert_download(node.request_payload(&node.payload), &node.payload);
 }
 
+/// See journal/bugs/verdicts/t4clients-downloads-cause-availability-violation.md.
+#[test]
+#[should_panic(expected = "a slow link counts as missing validators")]
+fn timeout_is_an_overload_only_if_enough_validators_are_sending_their_shards() {
+    let (node, time, _) = start_node_with_generation();
+    node.publish_status(true, 30);
+    // W is 2. Validator 0 sends every shard. Validator 1 denies the first one, and begins to send any other.
+    let clients = [0, 1, 2].map(|index| {
+        let (payload, (sender, requests)) = (&node.large_payloads[index], mpsc::channel());
+        let encoded = node.backend.encode_payload(payload).unwrap();
+        node.validators.set_responses(payload.id, move |validator| match (validator.0, index) {
+            (0, _) => MockResponse::Shard(encoded.get_shard(validator)),
+            (1, 0) => (sender.send(()), MockResponse::Denial).1,
+            (1, _) => MockResponse::HeadOnly,
+            _ => MockResponse::Disconnect,
+        });
+        let client = node.start_retrieval(payload);
+        if index == 0 {
+            requests.recv_timeout(TIMEOUT).unwrap();
+        }
+        client
+    });
+    time.store(10 * SECOND, Ordering::Relaxed);
+    let errors = clients.map(|client| read_json(client).1["error"].take());
+    assert_eq!(errors, ["payload_timeout", "overloaded", "overloaded"], "a slow link counts as missing validators");
+}
+
 #[test]
 #[ignore = "waits for timeouts in real time"]
 fn download_gets_not_ready_while_the_run_clock_keeps_waiting() {
