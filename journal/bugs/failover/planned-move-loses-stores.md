@@ -57,8 +57,12 @@ a restore after a refusal, and the refusal without an admission. `move_reversal:
 It timed out with the program from before the fix. With hosts that still stamp their stores in the admission, it ends with a violation of agreement.
 The simulation's hosts stamp no store in an admission either, so its checker no longer asserts that a node could start from each store at that point. It asserts that at the restart, as before,
 and still that an admission discards, moves and adopts nothing. Seeds 0 to 79,999 of both sets of random histories pass, except for
-the elastic seed 64,846. That fails with or without this fix, in a standby's wait for a majority of the log. Those histories hardly ever have an admission, so
+the elastic seed 64,846, which had [another cause](host-restart-renews-standby-timeout.md). Those histories hardly ever have an admission, so
 `random_failures_around_an_admission_beside_an_invalid_store_keep_every_property` draws failures around one. Its seeds 0 to 39,999 pass, and 27,988 of them have an admission.
+
+A second model read that change of the checker, and found two gaps in it, but no wrong result of the product. Nothing asserted that an admission has no store of another timeline,
+and a stamp from an admission would have made an old store valid for the checker too. It now asserts both. `no_admission_includes_a_store_of_another_timeline` fails for a mutant
+without that rule, and `checker_rejects_an_old_store_that_its_host_stamps_in_an_admission` is the twin of the other assertion.
 
 **What remains.** A store whose rebuild cannot be finished counts as lost, as [the limits](../../../docs/internals/supervisor.md#limits) say. So does one whose node a failover moves to its previous host.
 So does one on a restarted host while another host is lost or a store is from another timeline. An admission would exclude that host for good, or replace the log of that timeline,

@@ -348,6 +348,30 @@ fn old_or_damaged_store_counts_as_lost_after_an_admission() {
 }
 
 #[test]
+#[should_panic(expected = "an admission has stamped node")]
+fn checker_rejects_an_old_store_that_its_host_stamps_in_an_admission() {
+    let mut world = start_run_that_needs_an_admission();
+    let (&node, store) = world.machines[2].disk.stores.iter_mut().next().unwrap();
+    store.report.version = Default::default();
+    world.start_process(2);
+    run_until(&mut world, |world| world.checker.lineage.is_admission_only());
+    let generation = world.checker.lineage.generations.last().unwrap().0.id;
+    world.machines[2].disk.stores.get_mut(&node).unwrap().report.version.generation = generation;
+    wait_for_outcome(&mut world);
+}
+
+#[test]
+fn no_admission_includes_a_store_of_another_timeline() {
+    let mut world = start_run_that_needs_an_admission();
+    let store = world.machines[2].disk.stores.values_mut().next().unwrap();
+    store.is_foreign = true;
+    store.report.version.generation.id ^= 1;
+    world.start_process(2);
+    wait_for_outcome(&mut world);
+    assert!(world.checker.lineage.generations.iter().all(|(_, start)| !start.is_admission_only()));
+}
+
+#[test]
 fn stores_can_be_restored_if_the_restart_after_an_admission_is_refused() {
     let mut world = start_run_that_needs_an_admission();
     world.checker.recoveries.byzantine_validators = (0..2).map(NodeId).collect();

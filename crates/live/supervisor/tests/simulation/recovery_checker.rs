@@ -175,6 +175,8 @@ impl RecoveryChecker {
         let replays = BTreeSet::from_iter(replays.map(|(generation, _)| generation.id));
         let disks = attempt.hosts.values().map(|it| &it.disk);
         let written_replay = disks.map(|it| it.replay_commit.generation).filter(|it| replays.contains(it)).max();
+        let admissions = lineage.generations.iter().filter(|(_, it)| it.is_admission_only());
+        let admissions = BTreeSet::from_iter(admissions.map(|(generation, _)| generation.id));
         for (node, host) in (0..).map(NodeId).zip(&lineage.node_hosts) {
             let (Some(snapshot), loss) = (attempt.hosts.get(host), start.losses.get(&node)) else {
                 let loss = start.losses.get(&node);
@@ -183,8 +185,13 @@ impl RecoveryChecker {
                 continue;
             };
             let (store, replay) = (snapshot.disk.stores.get(&node).copied().unwrap_or_default(), start.get_replay());
-            // An admission neither opens nor stamps a store, so the restart that follows finds each one unchanged.
-            if loss == Some(&LossCause::Moved) || start.is_admission_only() {
+            // An admission accepts invalid stores, so its stamp would hide from the restart that a store is an old copy.
+            assert!(!admissions.contains(&store.report.version.generation), "an admission has stamped node {node}");
+            if start.is_admission_only() {
+                // No node starts, but each member replaces its log.
+                assert!(!store.is_foreign, "an admission includes the foreign store of node {node}");
+                continue;
+            } else if loss == Some(&LossCause::Moved) {
                 continue;
             } else if loss.is_some() {
                 // Only a checkpoint proves that a replay has ended.
