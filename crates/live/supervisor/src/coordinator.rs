@@ -54,12 +54,15 @@ pub(crate) struct Coordinator {
     balancer: Balancer,
     /// A standby that has not taken over.
     is_standing_by: bool,
+    /// A standby's additional timeout once a host has restarted, because that times out on the coordinator only after it.
+    restart_timeout: Duration,
 }
 
 impl Coordinator {
     pub fn new(replica: &Replica, settings: CoordinatorSettings) -> Coordinator {
         Coordinator {
             is_standing_by: settings.is_standby,
+            restart_timeout: Duration::ZERO,
             checkpointer: Checkpointer::default(),
             balancer: Balancer::default(),
             settings,
@@ -196,8 +199,14 @@ impl Coordinator {
             self.attempt = None;
         }
         if self.is_standing_by && !self.is_coordinator_lost(replica) {
-            if self.iter_statuses(replica).next().is_some() {
-                (self.progress_at, self.wait_cause) = (replica.tick, None);
+            // The silence of a process that has never heard a coordinator counts from its start.
+            let has_coordinator = |status: &HostStatus| {
+                status.coordinator_silence_ticks < status.uptime_ticks.min(self.get_coordinator_timeout_ticks())
+            };
+            if self.iter_statuses(replica).any(|(_, status)| has_coordinator(status)) {
+                (self.progress_at, self.wait_cause, self.restart_timeout) = (replica.tick, None, Duration::ZERO);
+            } else if self.iter_statuses(replica).next().is_some() {
+                self.restart_timeout = self.settings.failover_timeout;
             }
             return Ok(());
         }
@@ -232,9 +241,13 @@ impl Coordinator {
         self.begin_attempt(replica, false, Some(placement))
     }
 
+    fn get_coordinator_timeout_ticks(&self) -> u64 {
+        convert_to_ticks(self.settings.failover_timeout).max(SILENCE_TICKS)
+    }
+
     /// Returns whether most hosts, or all that answer, have timed out on the coordinator.
     fn is_coordinator_lost(&self, replica: &Replica) -> bool {
-        let timeout_ticks = convert_to_ticks(self.settings.failover_timeout).max(SILENCE_TICKS);
+        let timeout_ticks = self.get_coordinator_timeout_ticks();
         let statuses = Vec::from_iter(self.iter_statuses(replica).map(|(_, status)| status));
         let timeout_count = statuses.iter().filter(|it| it.coordinator_silence_ticks >= timeout_ticks).count();
         timeout_count > 0 && (timeout_count == statuses.len() || 2 * timeout_count > self.remaining_hosts.len())
@@ -445,7 +458,8 @@ impl Coordinator {
         let phase = self.attempt.as_ref().map(|attempt| attempt.phase);
         let has_own_timeout = matches!(phase, Some(Phase::FinishingRebuilds | Phase::CheckingShards));
         let witness_timeout = if replica.has_had_generation() { Duration::ZERO } else { self.settings.witness_timeout };
-        let timeout = self.settings.host_timeout.saturating_add(witness_timeout);
+        let restart_timeout = if self.is_standing_by { self.restart_timeout } else { Duration::ZERO };
+        let timeout = self.settings.host_timeout.saturating_add(witness_timeout).saturating_add(restart_timeout);
         if has_own_timeout || replica.tick - self.progress_at <= convert_to_ticks(timeout) {
             return Ok(());
         }

@@ -133,6 +133,12 @@ fn moved_nodes_do_not_return_after_every_host_has_finished_the_replay() {
     run_elastic_history(1942, Traffic::LinkProbes);
 }
 
+/// A host restarts while a standby waits for a majority of the log.
+#[test]
+fn restart_of_a_host_does_not_renew_the_timeout_of_a_standby() {
+    assert_eq!(run_elastic_history(64_846, Traffic::LinkProbes).0, Outcome::Refused);
+}
+
 /// Every voter's log is restored to before a generation with two new hosts. The adopted log has the join of both.
 #[test]
 fn resume_asks_every_host_that_has_joined_in_the_adopted_log() {

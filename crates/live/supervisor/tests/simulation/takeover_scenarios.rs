@@ -70,6 +70,38 @@ fn standbys_stop_if_the_hosts_have_exited_or_lost_the_run() {
     }
 }
 
+/// Returns a run with two hosts whose coordinator and host 0 have ended, so that a standby waits for a majority of the log.
+fn start_standby_without_a_majority() -> (World, usize) {
+    let (mut world, coordinator, standby) = (World::new(1, 2, 6, Mode::Replay), 2, 4);
+    world.start_process(standby);
+    assert_running(&mut world);
+    [0, coordinator].into_iter().for_each(|index| world.machines[index].process = None);
+    run_until(&mut world, |world| world.cause == Some(Cause::NoMajority([0].into())));
+    (world, standby)
+}
+
+#[test]
+fn standby_without_a_majority_stops_although_a_host_keeps_restarting() {
+    for interval_ticks in [FAILOVER_TICKS / 2, 2 * FAILOVER_TICKS] {
+        let (mut world, standby) = start_standby_without_a_majority();
+        for _ in 0..(HOST_TIMEOUT_TICKS + 2 * FAILOVER_TICKS).div_ceil(interval_ticks) {
+            world.start_process(1);
+            run_ticks(&mut world, interval_ticks);
+        }
+        assert!(world.machines[standby].process.is_none(), "the standby still waits");
+        assert_eq!(world.cause, Some(Cause::NoMajority([0].into())));
+    }
+}
+
+#[test]
+fn standby_takes_over_if_the_missing_host_restarts_at_the_end_of_the_timeout() {
+    let (mut world, _) = start_standby_without_a_majority();
+    run_ticks(&mut world, HOST_TIMEOUT_TICKS - FAILOVER_TICKS / 2);
+    world.start_process(0);
+    assert_running(&mut world);
+    assert_eq!(world.takeover_count, 1);
+}
+
 /// Commits an input, which `witness` sees, and restores the hosts and the first coordinator from before that.
 fn restore_hosts_beside(witness: usize) -> World {
     let mut world = start_run(Mode::Replay);
