@@ -26,6 +26,7 @@
 - [Clock steps made a retrieval expire at once](clock-steps-expire-retrieval.md)
 - [Clock steps before genesis failed a validator's retrievals](core-clock-steps-fail-retrievals.md)
 - [Requests for withheld payloads starved the retrieval of proven ones](core-urgent-requests-starve-retrievals.md)
+- [A download waited as long as the run's clock, and timed out just after a recovery](download-waits-with-the-clock.md)
 - [A client that read 4 kB a second was disconnected](field-slow-reader-is-reset.md)
 - [`follow_records.py` could wait on another run without end](follower-waits-on-another-run.md)
 - [Builders' requests made a client's retrieval fail](fuzz-failed-retrieval.md)
@@ -35,6 +36,9 @@
 - [Readers of certificates slow downloads, and do not starve them](lead-certificate-readers-starve-downloads.md)
 - [One slow validator fails a retrieval without any fault](one-slow-validator-fails-retrieval.md)
 - [Samples on overloaded uplinks made retrievals fail](samples-starve-retrieval.md)
+- [Downloads timed out after an outage had ended](t4clients-download-backoff-outlasts-outage.md)
+- [A download from a lost host never timed out](t4clients-download-from-lost-host-never-times-out.md)
+- [On the wall clock, a cut-off node called valid records another history](t4clients-wall-cut-off-node-lists-old-generations.md)
 - [Downloads timed out while a third of 1,000 validators were silent](tclient3-silent-third-times-out-downloads.md)
 - [The reported time decreased at the start of a replay](time-decreases-at-a-replay.md)
 - [A builder that waited for its prover lost a client's notification](unreleased-lost-client-notification.md)

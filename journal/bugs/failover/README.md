@@ -24,6 +24,7 @@
 - [A generation could reuse a number](generation-number-from-stale-status.md)
 - [A repeated `host --join` admitted one address twice](history-repeated-join-false-rollback.md)
 - [A replaced coordinator stopped a host that restarted](history-replaced-coordinator-stops-restarted-host.md)
+- [The restart of any host renewed the timeout of a standby](host-restart-renews-standby-timeout.md)
 - [The loss of one of three hosts stopped the run while another host had no nodes](host-without-nodes-disables-spare-shards.md)
 - [`resume --bundle` could not start a host that had joined since the bundle was copied](hosts-bundle-predates-replaced-host.md)
 - [The loss of one of three hosts stopped the run during a `crash` fault](hosts-crash-fault-defeats-failover.md)

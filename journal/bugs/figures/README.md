@@ -4,6 +4,7 @@
 - [`check` lost the options of proofs without cost](check-loses-options-of-zero-cost-proofs.md)
 - [A `clock-offset` counted as a delay](clock-offset-counted-as-delay.md)
 - [A clock over a slot behind counted as a delay of samples](clock-over-a-slot-behind-counts-as-delay.md)
+- [A slot that was lost before any clock fault had the cause `clocks-differ`](clock-steps-dropped-during-stall.md)
 - [A builder that won more often than in its pilots bid far above its chance](congested-builder-overbids.md)
 - [With late whole payloads, the proving budget was the whole slot](core-pilot-budget-exceeds-deadline.md)
 - [Under `whole` gossip, the estimated delivery of a proof had no latency](core-rational-whole-gossip-no-latency.md)
@@ -15,6 +16,7 @@
 - [Under packet loss, the default decision time varied widely with the seed](decision-time-varies-with-seed.md)
 - [Delays and the figures of `nodes.csv` differed from values derived from traces](delays-and-node-figures-biased.md)
 - [Views that preceded the payload had the reason `payload-evicted`](early-views-called-eviction.md)
+- [The manual implied that an empty slot has `payload_bytes`](empty-rows-lack-declared-terms.md)
 - [`explain` omitted a known median](explain-omits-median.md)
 - [`explain` can pair a receipt with the wrong copy of a message](explain-pairs-equal-messages.md)
 - [`explain` paired a receipt with a later send](explain-pairs-untraced-send.md)
@@ -66,7 +68,9 @@
 - [Slots that slow clocks lose name a late message](slow-clocks-get-false-loss-cause.md)
 - [A stall that ended just before a replay was not listed](stall-before-a-replay-not-listed.md)
 - [A stall was blamed on absent builders although its slots had blocks](stall-cause-ignores-late-block.md)
-- [On the wall clock, a cancelled prover can count as an exercised option](tfinal-cancelled-wall-prover-counts-as-option.md)
+- [The manual did not define `recovery_slots.caught_up`](t4core-catch-up-time-is-zero.md)
+- [The manual omitted the rounding of long times](t4core-long-times-rounded-to-slots.md)
+- [On the wall clock, a cancelled prover counted as an exercised option](tfinal-cancelled-wall-prover-counts-as-option.md)
 - [A trace omitted the messages of a node whose clock was slots off](trace-omits-messages-under-clock-offset.md)
 - [The `fault` column omits a builder's fault after a late proposal](unreleased-late-proposal-fault-label.md)
 - [With `vanish` after the payload, a later release improved the percentiles](vanish-hides-late-payload.md)

@@ -3,6 +3,7 @@
 - [The backlog of a slow link outlasted its fault](backlog-outlasts-bandwidth-fault.md)
 - [A few control messages lowered BBR's bandwidth estimate](bbr-estimate-collapses.md)
 - [A restarted builder's payloads stayed late until the subscriptions were renewed](builder-restart-stale-subscription.md)
+- [A builder that gossip misses costs a slot under `view-merge-unsigned`](builder-without-mesh-bids-noop.md)
 - [The repair timers of large proofs multiplied](core-proof-gossip-timers-multiply.md)
 - [With few peers and a third down, a validator stayed outside gossip](few-peers-isolate-validator.md)
 - [Six fuzz seeds exhausted the memory](fuzz-gossip-timers-exhaust-memory.md)
@@ -19,6 +20,7 @@
 - [A mesh lost some honest blocks if nine validators in ten did not forward](mesh-keeps-peers-that-do-not-forward.md)
 - [A third of the stake down cut builders off from the mesh](model-mesh-isolates-builder.md)
 - [Under `whole`, a third that forwards no 2 MB payload emptied an honest proposer's slot](no-forward-under-whole-empties-slot.md)
+- [Relays that do not forward make an early payload late on a slow network](non-forwarding-relays-delay-payload.md)
 - [Under `whole` gossip, a retrieval in parts stalled if the holders were congested too](protocol-whole-retrieval-regresses.md)
 - [With 1,000 builders, 17 of 40 slots without a fault were no-ops](publisher-serves-every-builder.md)
 - [A backlog of pushed chunks did not start the backoff](pushed-backlog-starts-no-backoff.md)
@@ -32,6 +34,7 @@
 - [The copies for backup roots delayed a slow builder's large proof](tcore2-backup-roots-delay-large-proof.md)
 - [A builder's congested uplink stayed congested](tcore2-builder-uplink-congestion-persists.md)
 - [A reservation left a retrieval only parts that could not use the downlink](tcore3-retrieval-crawls-on-short-slots.md)
+- [The halved repair budget loses slots of a slow builder under packet loss](tfinal-halved-repair-budget-loses-slots.md)
 - [Backup relays overloaded a builder's limited uplink](tproto-backup-relays-overload-builder.md)
 - [A builder deferred the repair of a lost chunk behind its large proof](tproto-deferred-repair-waits-behind-proof.md)
 - [Under `whole`, a downlink kept the rate of a `bandwidth` fault for many slots after its end](tproto-fair-queue-outlasts-bandwidth-fault.md)

@@ -1,5 +1,6 @@
 # Bugs: protocol
 
+- [Half of a group lacked a large proof, and the builder did not answer](acknowledging-relay-blocks-backup-relays.md)
 - [A proposer verified the same evidence for every bid, and missed the only `proven` one](bid-evidence-verified-repeatedly.md)
 - [A block waited behind its proposer's shards and missed the prevote deadline](block-queued-behind-shard.md)
 - [A builder with a slow downlink never regained its state](builder-never-recovers-on-slow-downlink.md)
@@ -44,6 +45,7 @@
 - [A validator behind a failed relay missed the block or its proof](missed-block-lacks-proof.md)
 - [`no-forward` on the fastest fifth of the validators made every honest block a no-op](model-no-forward-makes-noops.md)
 - [Snapshots got no certificate while many small validators were down](model-snapshot-collector-ignores-stake.md)
+- [A proposer with a late payload took a `noop` bid that had overtaken its `proven` bid](noop-bid-overtakes-at-late-proposer.md)
 - [Under a weaker rule, `omit-proof` can empty six slots of honest proposers in a row](omit-proof-empties-every-second-slot.md)
 - [A healthy validator skipped a snapshot and was no longer ready](overlapping-snapshot-windows.md)
 - [A Byzantine observation hid an accepted late proof](paused-equivocator-restores-view.md)
@@ -65,15 +67,16 @@
 - [Blocks on the head's sibling forbade every late vote](rules-sibling-blocks-forbid-late-votes.md)
 - [`/v1/slots` returned a short page before a corrupt record](short-page-before-chain-hole.md)
 - [The heartbeat of a slow candidate emptied another proposer's slot](slow-candidate-blocks-takeover.md)
+- [A slow relay's late messages redirected its group's observations to it](slow-relay-becomes-default-relay.md)
 - [A slow relay kept the `timely` observations from the proposer](slow-relay-delays-observations.md)
 - [A lying third and a slow validator vetoed the block of a sole builder](sole-builder-vetoed.md)
 - [Under `whole` gossip, a block waited behind a payload of the slot before last](stale-payload-delays-block.md)
 - [A stalled download kept a validator from later snapshots](stalled-download-blocks-snapshots.md)
 - [`no-forward` on the fastest fifth makes honest blocks with very large proofs no-ops (partly open)](tcore-no-forward-large-proofs.md)
 - [`thirds --seed 4` resumes finality after 7 slots](thirds-seed-4.md)
-- [Three fuzz seeds fail](three-fuzz-seeds-fail.md)
 - [An honest block became a no-op while its `timely` observations were outstanding](timely-observations-miss-proposal.md)
 - [A proposer that got the parent block late never asked for its large proof](tlogs-no-forward-empties-honest-slot.md)
+- [Two fuzz seeds lose an honest block](two-fuzz-seeds-fail.md)
 - [A validator that was down across a `resume` stood in for missing votes](unreleased-down-validator-stays-unobserved.md)
 - [The checker took an unflushed record for a rollback](unreleased-earlier-record-after-vote.md)
 - [A certificate that one validator held cost the next slot](unreleased-head-certificate.md)

@@ -9,6 +9,7 @@
 - [One node that was killed during the start ended the run](history-node-exit-during-resume-ends-run.md)
 - [`resume` omitted the disk mode of a scheduled `crash` fault](history-resume-omits-disk-fault.md)
 - [`resume --bundle` refused a directory whose creation it had not finished](interrupted-bundle-directory-is-refused.md)
+- [`host --join` took the running hosts of another release for silent](join-misses-running-old-release.md)
 - [`resume` started a machine's second host on another machine](launch-resume-moves-hosts-off-their-disks.md)
 - [An empty `state.json` blocked `resume`](lead-empty-host-state-blocks-resume.md)
 - [`resume` exited because a host that had left the run could not start](lead-excluded-host-failure-ends-resume.md)
@@ -55,7 +56,10 @@
 - [A proposer sent no shard if only the withholder's bid had arrived](spread-presumed-without-bids.md)
 - [After a short write outage, a run needed 8 to 20 resumes](storage-past-write-errors-fail-resumes.md)
 - [One failed write in `resume` destroyed `genesis.json`](storage-resume-destroys-genesis.md)
-- [`resume --no-launcher` uses the hosts of a killed command with a wrong directory](tlast-no-launcher-adopts-mistyped-hosts.md)
+- [`resume --bundle` with the first bundle gave two joined hosts one address](t4ops-first-bundle-duplicate-host-address.md)
+- [`resume --hosts` gave two hosts one address, and a correct run exited with 1](t4ops-stale-join-address-false-violation.md)
+- [The hosts did not record the end of a run with unsaved slots](t4ops-stalled-run-not-marked-complete.md)
+- [`resume --no-launcher` used the hosts of a killed command with a wrong directory](tlast-no-launcher-adopts-mistyped-hosts.md)
 - [An interrupted `resume` kept its wrong `--hosts`](tops3-interrupted-resume-keeps-wrong-machines.md)
 - [A kill during the first stamps of the stores blocked `resume`](tops3-kill-during-store-creation-blocks-resume.md)
 - [The late hosts of a killed `resume` failed the next one](tops3-late-hosts-fail-next-resume.md)
@@ -63,7 +67,7 @@
 - [An interrupted `resume` left a run of 0.6.0 that neither release could finish](tops3-upgrade-interrupt-blocks-both-releases.md)
 - [A damaged `start-files.json` replaced the intact `bundle.json`](tresume-damaged-start-files-replace-bundle.md)
 - [The joining process of an ended `resume` joined under the next one](tresume-interrupted-resume-leaves-joining-host.md)
-- [The late hosts of a killed command still fail the next `resume` (partly open)](tresume-late-hosts-still-fail-next-resume.md)
+- [The late hosts of a killed command still failed the next `resume`](tresume-late-hosts-still-fail-next-resume.md)
 - [`resume --no-launcher` ended the hosts that the user had started](tresume-resume-ends-hosts-started-by-user.md)
 - [An interrupted `resume` denied a generation that the logs had](tresume-resume-is-admitted-after-interrupt.md)
 - [`wall_seconds` included protocol time after a `resume` on several hosts](unreleased-wall-seconds-after-resume.md)

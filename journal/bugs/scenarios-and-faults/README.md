@@ -23,4 +23,5 @@
 - [`split-view` leaked through a gossip mesh](results-split-view-leaks-through-mesh.md)
 - [A shorter fork dropped a fault command](short-fork-drops-command.md)
 - [A proven slot had the reason `split-view` and no `timely` view](split-view-without-timely-view.md)
+- [A fork omitted a new fault with a `duration` and no `slots`](t4core-fork-drops-fault-with-duration.md)
 - [A `relay_timeout` of 1 us made a run very slow](tiny-relay-timeout.md)

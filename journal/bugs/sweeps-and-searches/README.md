@@ -34,6 +34,9 @@
 - [`search --maximize` omitted the worst combinations](search-maximum-omits-unknown-percentiles.md)
 - [A sweep over the slot length also sped up the network and the nodes](slot-length-changes-network.md)
 - [A sweep validated only its first seed](sweep-validates-first-seed.md)
+- [`load_sweep.py` rejected every sweep of 0.6.0 and later](t4clients-load-sweep-example-rejects-every-sweep.md)
+- [A search cut a scenario before the recovery from its fault](t4core-search-cut-omits-recovery.md)
+- [A search cut the scenario although its metric grows with the length](t4core-search-cuts-length-dependent-metric.md)
 - [`search` cut recurring disk losses to their first period](tcore3-search-cuts-growing-repair.md)
 - [A sweep took another selection of faulty nodes for an effect of the varied key](tcore3-varied-fault-is-not-paired.md)
 - [A sweep took another draw of recipients for an effect of the varied key](tproto-random-recipients-not-paired.md)

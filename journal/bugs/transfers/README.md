@@ -8,6 +8,7 @@
 - [A replaced transfer stayed pending](api-replaced-transfer-stays-pending.md)
 - [Retransmitted transfers overflowed a builder's send queue](api-transfer-retransmission-invalidates-wall-run.md)
 - [Transfers that arrived while the clock waited made an unmarked slot a no-op](api-transfers-in-stall-change-outcome.md)
+- [With over 100 builders, a builder accepted fewer than 500 transfers a second](barrier-interval-limits-transfer-rate.md)
 - [The pool treated a second transfer with the same nonce as blocked](clients-conflicting-transfer-dropped.md)
 - [An executed transfer was reported as replaced](clients-executed-transfer-409.md)
 - [Transfers still changed rows if a builder and its twin built on one state](clients-fork-twin-lacks-transfers.md)

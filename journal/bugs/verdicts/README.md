@@ -23,6 +23,7 @@
 - [`resume` reported a false violation of order for a run whose nodes had moved](hosts-late-resume-false-order-violation.md)
 - [A slow link to the coordinator violated availability](hosts-slow-link-false-violation.md)
 - [A builder that never regained its state passed the recovery check](lagging-builder-passes-recovery.md)
+- [A lagging checker left availability incomplete on the wall clock](lagging-checker-probes-stopped-nodes.md)
 - [With fast clocks, a scheduled equivocation violated agreement if its events came late](late-conflict-of-fast-clock.md)
 - [With `custody_count` above 1, the checker passed payloads that a third could lose](lead-custody-count-hides-fragile-payload.md)
 - [A fault erased disks before the checker had audited them](lead-lagging-checker-misses-lost-payload.md)
@@ -64,6 +65,7 @@
 - [Replacing one disk at a time was reported as exceeding the fault model](storage-ready-then-fault-model-exceeded.md)
 - [A host that had returned still excused lost payloads](storage-returned-host-excuses-lost-payloads.md)
 - [On several hosts, a truncated or deleted event log gave a false violation of order](storage-truncated-event-log-false-gap.md)
+- [On the wall clock, clients' downloads can make a run report a violation](t4clients-downloads-cause-availability-violation.md)
 - [A run on the wall clock with a killed node continued for up to 15 further slots](tcore2-wall-run-continues-after-kill.md)
 - [A late audit omitted a payload that was lost at the end of its retention](tinputs-bundle-hides-expiring-lost-payload.md)
 - [A violation counted the coordinator's downloads against a modelled downlink](tretr-probe-downloads-count-against-downlink.md)
