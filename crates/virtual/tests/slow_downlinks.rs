@@ -189,6 +189,18 @@ fn payloads_stay_available_if_every_downlink_is_slow_under_unpaced_whole_gossip(
     }
 }
 
+/// The link carries at least 3 payloads in a timeout. See journal/bugs/gossip-and-links/unpaced-whole-pushes-starve-retrieval.md.
+#[test]
+fn parts_overtake_the_pushes_of_unpaced_whole_gossip() {
+    for (seed, downlink) in [(7, "1200kbit/s"), (15, "1200kbit/s"), (1, "700kbit/s"), (1, "500kbit/s")] {
+        assert_retrievals_succeed(&format!(
+            "seed = {seed}\nslots = 40\nvalidators.count = 7\nbuilders = {{ count = 4, win_shares = [] }}
+            network = {{ gossip = 'whole', mesh.pace_forwards = false }}\npayload.size = '2MB'
+            faults = [{{ kind = 'bandwidth', slots = '5-35', validators = 'all', downlink = '{downlink}' }}]"
+        ));
+    }
+}
+
 #[test]
 fn requests_for_withheld_payloads_starve_no_retrieval() {
     let run = run_scenario(

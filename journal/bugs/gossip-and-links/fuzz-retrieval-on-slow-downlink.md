@@ -46,7 +46,7 @@ newly grafted peers did not suffice. Peers write many slots of chunks to their c
 so they timed out behind chunks and whole shards, and their repetitions and the duplicate shards filled the link. Bounding each connection's backlog to a slot helped little.
 
 Parts, their requests and the pauses are no gossipsub messages, so they now have their own connection and overtake chunks under `whole` too (`Priority::Retrieval`). They still use the bandwidth of both links.
-All three modes now have the same rules for retrievals, and [the exemptions for `whole`](protocol-whole-retrieval-regresses.md) are gone. Unpaced `whole` sends none of these messages.
+All three modes now have the same rules for retrievals, and [the exemptions for `whole`](protocol-whole-retrieval-regresses.md) are gone. Unpaced `whole` sends [parts](unpaced-whole-pushes-starve-retrieval.md), but no pauses.
 
 Each cell has the runs under `whole` that violate availability. The first five rows have the three downlinks of the table above.
 

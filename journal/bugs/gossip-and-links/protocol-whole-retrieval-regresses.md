@@ -29,7 +29,7 @@ Each cell has the runs that violate availability, with 2 MB payloads and a `band
 
 At 1,400 kbit/s the link carries 1.05 payloads a slot, so the manual's limit for `whole` now reads "about one payload a slot or less".
 
-With `pace_forwards = false` no push is paused, so the parts only added to the overload. That mode now requests no parts and makes no reservation, as in 0.6.0.
+With `pace_forwards = false` no push is paused, so the parts only added to the overload. That mode then requested no parts, [until they overtook chunks](unpaced-whole-pushes-starve-retrieval.md), and it makes no reservation.
 Over 13 slow-link cases with 16 seeds each, 0.6.0 had 426 violations, the fix above alone 570, and this one 391. With all seven downlinks at 1,200 kbit/s, 1, 9 and 0 runs failed.
 
 **Failed attempts.** A window of parts as large as one or two slots of the link still failed runs at 1,500 kbit/s, and raised the violations at 500 kbit/s by half.

@@ -11,7 +11,7 @@ The proposer requested the three again, and they arrived 150 ms after its wait h
 **Fix.** A solicitation for an earlier slot does not replace the relay of the current slot, unless its sender has signed the head's certificate.
 
 **Attempt.** Without that exception, the case `timely-evidence-follows-wait-committee` passed too, but seed 4 of `payloads_stay_available_if_every_downlink_is_slow_under_unpaced_whole_gossip` failed.
-That test's six seeds are no typical sample: of seeds 1 to 240, 55 violate availability without any of these fixes, and 61 with the attempt.
+That test's six seeds are no typical sample: of seeds 1 to 240, 55 violated availability without any of these fixes, and 61 with the attempt. That had [a cause of its own](../gossip-and-links/unpaced-whole-pushes-starve-retrieval.md).
 
 **Tests.** `late_solicitations_do_not_redirect_an_observation` and the case `slow-relay-becomes-default-relay`. Both fail without the fix.
 

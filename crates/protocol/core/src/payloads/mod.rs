@@ -10,7 +10,7 @@ mod rebuild;
 pub mod scheduler;
 mod snapshot_rebuild;
 
-use crate::flow_control::{self, FlowControl};
+use crate::flow_control::FlowControl;
 use cache::PayloadCache;
 use download::Download;
 use overdue::OverdueRetrievals;
@@ -663,10 +663,7 @@ impl Payloads {
                 let timeout = rebuild.request_parts(context, payload);
                 self.set_timer(context, index, timeout);
             }
-            // Without pauses, parts only add to the overload.
-            Stage::Rebuild if has_client && !flow_control::is_disabled(context.config) => {
-                self.start_overdue_retrieval(context, payload)
-            }
+            Stage::Rebuild if has_client => self.start_overdue_retrieval(context, payload),
             Stage::Rebuild => {}
         }
     }
