@@ -26,6 +26,10 @@ fn run_case(case: &toml::Table) -> Vec<SlotRow> {
     rows
 }
 
+fn is_proven_or_withheld(row: &SlotRow) -> bool {
+    row.outcome == RowOutcome::Proven || (row.outcome == RowOutcome::Noop && row.fault.contains("withhold-payload"))
+}
+
 /// Returns the row of `slot` in a case whose false observers (fault 0) and slow validator (fault 2) leave Q - 1 honest
 /// validators inside the delay bound. It asserts that the slot is not lost if either fault is off.
 fn run_without_honest_quorum(text: &str, slot: usize) -> SlotRow {
@@ -34,8 +38,7 @@ fn run_without_honest_quorum(text: &str, slot: usize) -> SlotRow {
         let mut control = case.clone();
         control["faults"][fault_index].as_table_mut().unwrap().insert("probability".into(), "0%".into());
         let row = &run_case(&control)[slot - 1];
-        let is_withheld = row.outcome == RowOutcome::Noop && row.fault.contains("withhold-payload");
-        assert!(row.outcome == RowOutcome::Proven || is_withheld, "without fault {fault_index}: {row:?}");
+        assert!(is_proven_or_withheld(row), "without fault {fault_index}: {row:?}");
     }
     run_case(&case).swap_remove(slot - 1)
 }
@@ -62,7 +65,8 @@ fn former_limit_cases_pass_every_check_of_the_fuzzer() {
         (include_str!("evidence-follows-proposal-sampling.toml"), 12),
         (include_str!("timely-evidence-follows-wait.toml"), 18),
     ] {
-        assert_ne!(run_without_honest_quorum(text, slot).outcome, RowOutcome::Empty, "slot {slot}");
+        let row = run_without_honest_quorum(text, slot);
+        assert!(is_proven_or_withheld(&row), "{row:?}");
         check_case(text).unwrap();
     }
 }
