@@ -1,6 +1,6 @@
 # A builder that gossip misses costs a slot under `view-merge-unsigned`
 
-**Status.** Open. No fix was tried. All five promises hold, and the case passes under `view-merge`.
+**Status.** Open. One fix was tried. All five promises hold, and the case passes under `view-merge`.
 
 **Found by.** The fuzzer, in seed 4019074.
 
@@ -11,5 +11,8 @@ does not request a payload before its bid (A6), so it bid only `noop`. That bid 
 
 **Why it is open.** A builder cannot tell this from a withheld payload, so a request would add traffic to every such attack under the mesh modes. A proposer that preferred its own view would change the
 [published rule's results](../../../docs/concepts/voting-rules.md#the-published-rule-and-ours).
+
+**Attempt.** With unequal stakes, a validator's last announcement of a payload also went to every connected builder outside its mesh. The case passed.
+But with 2 MB payloads and every validator's uplink at 8 Mbit/s, 30 runs proved 751 blocks instead of 797, so we did not keep it.
 
 **Test.** `builder_that_gossip_misses_costs_no_slot` is expected to fail.

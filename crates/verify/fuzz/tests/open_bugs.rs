@@ -11,6 +11,34 @@ fn non_forwarding_relays_make_no_honest_block_a_noop() {
     assert_case_passes(include_str!("non-forwarding-relays-delay-payload.toml"));
 }
 
+/// See journal/bugs/gossip-and-links/non-forwarding-relays-delay-payload.md.
+#[test]
+#[should_panic(expected = "slot 6 is Noop (payload-late)")]
+fn honest_block_of_seed_4023902_is_proven() {
+    assert_case_passes(include_str!("seed-4023902.toml"));
+}
+
+/// See journal/bugs/gossip-and-links/non-forwarding-relays-delay-payload.md.
+#[test]
+#[should_panic(expected = "slot 5 is Noop (payload-late)")]
+fn honest_block_of_seed_5007166_is_proven() {
+    assert_case_passes(include_str!("seed-5007166.toml"));
+}
+
+/// See journal/bugs/protocol/one-late-member-vetoes-committee.md.
+#[test]
+#[should_panic(expected = "slot 16 is Noop (timely-proof-dropped)")]
+fn honest_block_of_seed_4039535_is_proven() {
+    assert_case_passes(include_str!("seed-4039535.toml"));
+}
+
+/// See journal/bugs/protocol/one-late-member-vetoes-committee.md.
+#[test]
+#[should_panic(expected = "slot 10 is Noop (timely-proof-dropped)")]
+fn honest_block_of_seed_4042689_is_proven() {
+    assert_case_passes(include_str!("seed-4042689.toml"));
+}
+
 /// See journal/bugs/gossip-and-links/builder-without-mesh-bids-noop.md.
 #[test]
 #[should_panic(expected = "slot 6 is Empty (outcome-rejected)")]
@@ -18,14 +46,14 @@ fn builder_that_gossip_misses_costs_no_slot() {
     assert_case_passes(include_str!("builder-without-mesh-bids-noop.toml"));
 }
 
-/// See journal/bugs/protocol/two-fuzz-seeds-fail.md.
+/// See journal/bugs/protocol/early-backup-query-is-dropped.md.
 #[test]
-#[should_panic(expected = "slot 16 is Noop (timely-proof-dropped)")]
-fn honest_block_of_seed_4039535_is_proven() {
-    assert_case_passes(include_str!("seed-4039535.toml"));
+#[should_panic(expected = "slot 1 is Noop (split-view)")]
+fn honest_block_of_seed_5011715_is_proven() {
+    assert_case_passes(include_str!("seed-5011715.toml"));
 }
 
-/// See journal/bugs/protocol/two-fuzz-seeds-fail.md.
+/// See journal/bugs/gossip-and-links/announced-publisher-has-small-mesh.md.
 #[test]
 #[should_panic(expected = "slot 13 is Noop (payload-late)")]
 fn honest_block_of_seed_4041402_is_proven() {
