@@ -59,3 +59,10 @@ fn honest_block_of_seed_5011715_is_proven() {
 fn honest_block_of_seed_4041402_is_proven() {
     assert_case_passes(include_str!("seed-4041402.toml"));
 }
+
+/// See journal/bugs/protocol/late-certificate-of-twin-empties-slot.md.
+#[test]
+#[should_panic(expected = "slot 129 is Empty (outcome-rejected)")]
+fn honest_proposer_of_seed_5006940_loses_no_slot() {
+    assert_case_passes(include_str!("seed-5006940.toml"));
+}
