@@ -182,11 +182,13 @@ impl Replica {
         self.settings.initial_host_count..self.settings.initial_host_count + self.joined_hosts.len()
     }
 
-    /// `hosts` are from committed entries. They replace a list of another timeline.
+    /// `hosts` are from committed entries. They replace a list of another timeline. A known host keeps its name and address,
+    /// which `resume` may have changed since its join, and which the next generation records.
     pub fn learn_hosts(&mut self, hosts: &[JoinedHost]) {
         if !self.joined_hosts.starts_with(hosts) {
-            self.joined_hosts = hosts.to_vec();
-            self.outputs.push(Output::LearnHosts(hosts.to_vec()));
+            let common_count = self.joined_hosts.iter().zip(hosts).take_while(|(known, it)| known == it).count();
+            self.joined_hosts.splice(common_count.., hosts[common_count..].iter().cloned());
+            self.outputs.push(Output::LearnHosts(self.joined_hosts.clone()));
         }
     }
 
@@ -385,5 +387,19 @@ fn includes_entry(earlier: &Entry, entry: &Entry) -> bool {
         (Entry::Join(earlier), Entry::Join(host)) => earlier == host || earlier.address == host.address,
         (Entry::Start(_), _) => false,
         _ => earlier == entry,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_join_keeps_the_address_of_a_moved_host() {
+        let create_host = |id, port| JoinedHost { id, name: String::new(), address: ([127, 0, 0, 1], port).into() };
+        let settings = Settings { joined_hosts: vec![create_host(1, 2)], ..Settings::default() };
+        let mut replica = Replica::new(settings, Address::Host(0), 1, Log::default(), StoreVersions::default());
+        replica.learn_hosts(&[create_host(1, 1), create_host(2, 1)]);
+        assert_eq!(Vec::from_iter(replica.joined_hosts.iter().map(|host| host.address.port())), [2, 1]);
     }
 }
