@@ -1,6 +1,6 @@
 //! Runs the launcher, and runs it again for the machines whose hosts have failed.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::process::{Child, ExitStatus};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
@@ -49,8 +49,9 @@ pub struct LaunchedHosts {
     layout: Layout,
     /// In the order of the launcher's machines.
     machines: Vec<Machine>,
-    /// The hosts that this coordinator has started before its admission, each of which it starts only once until then.
-    launched_hosts: BTreeSet<HostIndex>,
+    /// The hosts that this coordinator has started before its clock runs, each with its answer count at that launch. It is
+    /// `None` after a second launch, so that a host that always exits lets the start time out.
+    launched_hosts: BTreeMap<HostIndex, Option<u64>>,
     /// Whether `machines` has the hosts of the run's log. A host that the user adds later is not the launcher's.
     has_logged_hosts: bool,
     /// Each with the hosts for which the start of the run needs it.
@@ -122,7 +123,7 @@ impl LaunchedHosts {
             launcher.spawn_tasks(layout, &mut client.lock_bundle(), tasks)?
         };
         let children = children.into_iter().map(|child| (child, required_hosts.next().unwrap_or_default())).collect();
-        let launched_hosts = machines.iter().flat_map(|machine| &machine.hosts).copied().collect();
+        let launched_hosts = machines.iter().flat_map(|machine| &machine.hosts).map(|&host| (host, Some(0))).collect();
         machines.resize_with(launcher.machines.len(), Machine::default);
         Ok(LaunchedHosts {
             launcher,
@@ -167,6 +168,9 @@ impl LaunchedHosts {
         let is_running = plan.genesis_monotonic_time.is_some() && !plan.is_interrupted;
         let tasks = match plan.is_admitted() {
             false => self.list_start_tasks(client, &plan),
+            true if plan.genesis_monotonic_time.is_none() && !plan.is_stop_requested => {
+                self.list_start_tasks(client, &plan)
+            }
             true if is_running && plan.clock != ClockMode::Wall => {
                 let mut report_error = |error| {
                     messages.push(format!("the launcher cannot replace a host: {error:#}"));
@@ -194,12 +198,21 @@ impl LaunchedHosts {
         messages
     }
 
-    /// The admission may need hosts that have exited while others run, or that only the hosts' logs have named.
+    /// The admission may need hosts that have exited while others run, or that only the hosts' logs have named. A host that has
+    /// answered since its launch, and has then exited without an error, starts once more.
     fn list_start_tasks(&mut self, client: &ClusterClient, plan: &Plan) -> Vec<MachineTask> {
         let mut must_start = |&host: &HostIndex| {
-            !plan.membership.lost_hosts.contains_key(&host)
-                && client.get_contact(host).is_refusing_connections()
-                && self.launched_hosts.insert(host)
+            let contact = client.get_contact(host);
+            if plan.membership.lost_hosts.contains_key(&host) || !contact.is_refusing_connections() {
+                return false;
+            }
+            let answer_count = match self.launched_hosts.get(&host) {
+                None => Some(contact.answer_count),
+                Some(&Some(count)) if contact.answer_count > count && contact.exit_cause.is_none() => None,
+                Some(_) => return false,
+            };
+            self.launched_hosts.insert(host, answer_count);
+            true
         };
         let create_task = |machine: &mut Machine| {
             let hosts = Vec::from_iter(machine.hosts.iter().copied().filter(&mut must_start));
@@ -295,12 +308,34 @@ mod tests {
             launcher: Launcher::new(LaunchMethod::Ssh, Vec::new(), None),
             layout: Layout::default(),
             machines: Vec::new(),
-            launched_hosts: BTreeSet::new(),
+            launched_hosts: BTreeMap::new(),
             has_logged_hosts: false,
             children: vec![(child, vec![1])],
         };
         assert_eq!(hosts.find_early_exit(|host| host == 1).unwrap(), None);
         assert_eq!(hosts.find_early_exit(|host| host != 1).unwrap(), Some(status));
+    }
+
+    #[test]
+    fn host_that_exits_without_an_error_during_the_start_is_launched_once_more() {
+        let address = ([127, 0, 0, 1], 0).into();
+        let cluster = ClusterSettings::new(ServiceKey::generate().unwrap(), address, vec![address]);
+        let config = Arc::new(create_unkeyed_config(&parse_scenario("slots = 1").unwrap()));
+        let plan = Plan { hosts: vec!["a".into()], ..Plan::default() };
+        let shared_plan = SharedPlan::new(Layout::default(), plan.clone());
+        let client = ClusterClient::new(cluster, shared_plan, &config, Arc::default()).unwrap();
+        let error = std::io::Error::from(std::io::ErrorKind::ConnectionRefused).into();
+        client.get_contact(0).record_failure(client.stopwatch.read_time() + Duration::from_secs(60), &error);
+        let launch = Launch { launcher: Launcher::new(LaunchMethod::Ssh, vec!["a".into()], None), assignment: None };
+        let mut hosts = LaunchedHosts::start(launch, &Layout::default(), &client).unwrap();
+        hosts.assign_known_hosts(&client, &plan);
+        for (answer_count, exit_cause, expected) in
+            [(0, None, vec![0]), (0, None, vec![]), (1, Some("error"), vec![]), (1, None, vec![0]), (2, None, vec![])]
+        {
+            client.get_contact(0).answer_count = answer_count;
+            client.get_contact(0).exit_cause = exit_cause.map(String::from);
+            assert_eq!(hosts.list_start_tasks(&client, &plan), [MachineTask::Run(expected)]);
+        }
     }
 
     #[test]
