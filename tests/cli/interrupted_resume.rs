@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 use slotsim_node::PortReservation;
 
 use crate::cluster::{Process, Workspace, assert_output, get_text, has_threads, wait_until};
-use crate::host_membership::{SLOT_COUNT, create_options, interrupt_run, wait_for_hosts};
+use crate::host_membership::{SLOT_COUNT, count_rows, create_options, interrupt_run, wait_for_hosts};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 use crate::resume::read_json;
 use crate::store_damage::OPTIONS;
@@ -316,4 +316,38 @@ fn outdated_host_at_the_address_of_another_host_exits() {
     assert_output(&outdated_host.wait_for_output(), 2, "has changed the hosts' addresses");
     resume.send_signal(Signal::SIGINT);
     resume.wait_for_output();
+}
+
+#[test]
+#[should_panic(expected = "a late host has a port of a node")]
+fn late_host_of_a_killed_first_run_does_not_fail_the_next_resume() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(3));
+    let options = options.replace("127.0.0.3,127.0.0.4", "127.0.0.2,127.0.0.2");
+    write_launcher(
+        &workspace,
+        "touch is-launched; until [ -e is-launched-again ]; do [ -e small.toml ] || exit; sleep 0.05; done; exit",
+    );
+    let mut command = workspace
+        .create_command(&format!("run small.toml --output out {options} --launcher ./launch --host-directory disks"));
+    let run = workspace.spawn_command(command.stdout(Stdio::null()).stderr(Stdio::null()));
+    wait_until("the launcher has its input", || workspace.get_path("is-launched").exists());
+    kill_process(run);
+    let addresses = read_host_addresses(&workspace);
+    fs::copy(workspace.get_path("out/bundle.json"), workspace.get_path("late.json")).unwrap();
+    fs::remove_file(workspace.get_path("launch")).unwrap();
+    write_launcher(&workspace, &format!("touch is-launched-again; {DELAYED_START}"));
+    let resume = workspace.spawn("resume out --hosts 127.0.0.2,127.0.0.3,127.0.0.4");
+    wait_until("`resume` has run the launcher", || workspace.get_path("is-launched-again").exists());
+    // It is the process that the killed command starts after a slow login.
+    let late_host = workspace.spawn("host late.json --index 2 --directory late");
+    wait_until("the late host listens or is released", || {
+        are_hosts_listening(&addresses[2..]) || !has_threads(late_host.get_pid())
+    });
+    fs::write(workspace.get_path("start-late-hosts"), "").unwrap();
+    wait_until("`resume` has ended or checked slots", || !has_threads(resume.get_pid()) || count_rows(&workspace) > 5);
+    resume.send_signal(Signal::SIGINT);
+    let output = resume.wait_for_output();
+    let text = get_text(&output);
+    assert!(!text.contains("Address already in use"), "a late host has a port of a node: {text}");
+    assert_output(&output, 3, "slotsim resume out");
 }

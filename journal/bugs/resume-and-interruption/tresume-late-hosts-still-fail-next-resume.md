@@ -22,3 +22,4 @@ nodes can still fail that one `resume`, and the next one releases it. Only a kil
 `late_hosts_that_start_during_the_next_resume_do_not_fail_it` and `late_host_at_an_unused_address_is_released_while_resume_waits` failed without the fix.
 `only_waiting_hosts_of_this_run_at_unused_addresses_are_released` covers the hosts that must stay.
 `exit_of_a_process_ends_the_start_only_if_its_own_host_does_not_answer` uses the new parameter, so it was not seen to fail.
+`late_host_of_a_killed_first_run_does_not_fail_the_next_resume` shows the open case of a killed first `run`, and is expected to fail.
