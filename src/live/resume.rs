@@ -70,8 +70,12 @@ impl ResumeArguments {
                     return Ok(ExitCode::SUCCESS);
                 }
             }
-            run.create_directory(path)?;
-            match resume() {
+            match run.create_directory(path).and_then(|()| resume()) {
+                // A suspended coordinator would write to the directory again once it continues.
+                Err(error) if self.standby && slotsim_live::is_directory_in_use(&error) => {
+                    eprintln!("warning: {error:#}, so this standby cannot take over until that process has ended");
+                    slotsim_live::wait_for_directory(path, &*register_interrupt()?)?;
+                }
                 Err(error) if self.must_stand_by(&error) => eprintln!("warning: {error:#}"),
                 result => return result,
             }

@@ -1,11 +1,13 @@
 //! `resume --bundle` and `--standby`, after the loss of the coordinator and its disk.
 
 use std::fs;
+use std::process::Stdio;
 
 use nix::sys::signal::Signal;
 use slotsim_results::{FailureKind, SlotRow};
 
-use crate::cluster::{Process, Workspace, assert_output, erase_directory, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, erase_directory, has_threads, wait_until};
+use crate::host_membership::{SLOT_COUNT, count_rows, create_options, wait_for_hosts};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 use crate::resume::read_json;
 use crate::stale_state::SHORT_SLOTS;
@@ -164,4 +166,35 @@ fn directory_that_is_lost_during_the_final_check_is_rebuilt() {
     assert_output(&run.wait_for_output(), 3, "summary.json");
     fs::rename(workspace.get_path("out"), workspace.get_path("lost")).unwrap();
     workspace.assert_run_is_undisturbed(&workspace.execute("resume out --bundle lost/bundle.json"));
+}
+
+#[test]
+fn standby_that_no_host_has_answered_fails() {
+    let (workspace, (options, _ports)) = (Workspace::new(3, ""), create_host_options());
+    let _run = workspace.spawn(&format!("run small.toml --output out {options}"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    let output = workspace.execute("resume standby --bundle out/bundle.json --standby --host-timeout 5s");
+    assert_output(&output, 2, "no host has answered");
+}
+
+#[test]
+#[ignore = "needs a failover timeout"]
+fn standby_waits_for_the_directory_of_a_suspended_coordinator() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(1));
+    let run = workspace.spawn(&format!("run small.toml --output out {options}"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    let _host = spawn_host(&workspace, 0);
+    wait_for_hosts(&workspace, &[0]);
+    let log_path = workspace.get_path("standby.log");
+    let mut command = workspace.create_command("resume out --bundle out/bundle.json --standby --failover-timeout 3s");
+    let standby = workspace.spawn_command(command.stdout(Stdio::null()).stderr(fs::File::create(&log_path).unwrap()));
+    run.send_signal(Signal::SIGSTOP);
+    let read_log = || fs::read_to_string(&log_path).unwrap();
+    wait_until("the standby has tried the lock", || read_log().contains("is in use"));
+    kill_process(run);
+    let row_count = count_rows(&workspace);
+    wait_until("the standby has checked further slots", || {
+        assert!(has_threads(standby.get_pid()), "the standby has exited: {}", read_log());
+        count_rows(&workspace) > row_count + 5
+    });
 }

@@ -10,6 +10,6 @@ Found by an independent test of the operator's tools, by a model.
 
 **Cost.** `resume --bundle` sends one more request to each host, which waits for up to 5 s for a stalled one.
 
-**Limit.** A stopped host that the bundle lacks starts on the machine on which it joined, so with local disks it lacks the data that it has written elsewhere since. A standby asks for the addresses only at its start.
+**Related.** [A later join reset the address of a moved host](../failover/later-join-resets-moved-address.md), and [a standby missed a move](../failover/standby-misses-moved-hosts.md).
 
 **Tests.** `logged_address_of_another_host_is_replaced_in_any_batch_size`, `waiting_host_tells_a_joining_one_the_hosts_of_the_plan` and `takeover_gets_the_addresses_of_joined_hosts_from_admitted_hosts` failed without the fix.

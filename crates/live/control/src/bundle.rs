@@ -52,6 +52,18 @@ impl ClusterSettings {
         }
     }
 
+    /// Like [`Self::learn_hosts`], but the known hosts also get the names and addresses in `hosts`.
+    pub fn replace_hosts(&self, hosts: &[JoinedHost]) {
+        let mut joined_hosts = self.joined_hosts.write();
+        joined_hosts
+            .iter_mut()
+            .zip(hosts)
+            .filter(|(known, it)| *known == *it)
+            .for_each(|(known, it)| known.clone_from(it));
+        drop(joined_hosts);
+        self.learn_hosts(hosts);
+    }
+
     fn iter_initial_addresses(&self) -> impl Iterator<Item = SocketAddr> {
         self.host_addresses.iter().copied().chain([self.coordinator_address])
     }

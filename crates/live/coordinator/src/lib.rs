@@ -61,7 +61,7 @@ pub use crate::recheck::check;
 pub use crate::resume::resume;
 pub use crate::run::PreparedRun;
 pub use crate::supervision::ExitTimer;
-pub use crate::takeover::{BundledRun, StandbyOutcome, is_replaced};
+pub use crate::takeover::{BundledRun, StandbyOutcome, is_directory_in_use, is_replaced, wait_for_directory};
 
 /// Returns the clock of the run in `directory`; `None` unless a live run has written its plan there.
 pub fn read_clock_mode(directory: &RunDirectory) -> Result<Option<ClockMode>> {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -27,7 +28,7 @@ use slotsim_types::Slot;
 use crate::checking::create_recorder_options;
 use crate::options::DeploymentChanges;
 use crate::recovery::create_coordinator_settings;
-use crate::remote::{check_builds, introduce_standby, learn_joined_hosts, list_admitted_hosts};
+use crate::remote::{StandbySurvey, check_builds, introduce_standby, learn_joined_hosts, list_admitted_hosts};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A coordinator that runs reaches a new host well within this time.
@@ -41,15 +42,19 @@ pub enum StandbyOutcome {
 }
 
 /// A run of which this machine has only `bundle.json`.
-pub struct BundledRun(Bundle);
+pub struct BundledRun {
+    bundle: Bundle,
+    /// Whether any host has answered a standby.
+    has_host_answered: Arc<AtomicBool>,
+}
 
 impl BundledRun {
     /// Fails unless `path` is absent, empty or a directory of the run of the bundle at `bundle_path`.
     pub fn open(bundle_path: &Path, path: &Path) -> Result<BundledRun> {
         let bundle = Bundle::read_file(bundle_path)?;
-        learn_joined_hosts(&bundle.cluster)?;
+        learn_joined_hosts(&bundle.cluster);
         if list_partial_files(&bundle, path)?.is_some() {
-            return Ok(BundledRun(bundle));
+            return Ok(BundledRun { bundle, has_host_answered: Arc::default() });
         }
         if path.join(MANIFEST_FILE).exists() {
             let genesis = Genesis::read_file(&Layout::new(path)?.get_genesis_path());
@@ -70,15 +75,16 @@ impl BundledRun {
                 bundle_path.display()
             );
         }
-        Ok(BundledRun(bundle))
+        Ok(BundledRun { bundle, has_host_answered: Arc::default() })
     }
 
     /// Makes `path` the run's directory as of its start, unless it is one already. [`crate::resume`] gets the rest from the hosts.
     pub fn create_directory(&mut self, path: &Path) -> Result<()> {
-        self.0.plan.joined_hosts = self.0.cluster.list_joined_hosts();
-        let Bundle { genesis, plan, manifest, data_files, .. } = &self.0;
-        let is_incomplete = !path.join(MANIFEST_FILE).exists() || list_partial_files(&self.0, path)?.is_some();
+        self.bundle.plan.joined_hosts = self.bundle.cluster.list_joined_hosts();
+        let Bundle { genesis, plan, manifest, data_files, .. } = &self.bundle;
+        let is_incomplete = !path.join(MANIFEST_FILE).exists() || list_partial_files(&self.bundle, path)?.is_some();
         let Some(manifest) = manifest.as_ref().filter(|_| is_incomplete) else {
+            let _lock = lock_directory(path)?;
             return add_joined_hosts(&Layout::new(path)?, &plan.joined_hosts);
         };
         let scenario = parse_scenario(&genesis.get_effective_scenario())?;
@@ -89,11 +95,11 @@ impl BundledRun {
         check_coordinator_disk(&scenario, Slot::GENESIS, path)?;
         let options = create_recorder_options(&scenario, genesis, scenario.create_shared_fault_schedule())?;
         // It precedes the lock file, so that a directory with other files stays unchanged.
-        if list_partial_files(&self.0, path)?.is_none() {
+        if list_partial_files(&self.bundle, path)?.is_none() {
             slotsim_results::create_output_directory(Some(path), &manifest.scenario)?;
         }
         let _lock = lock_directory(path)?;
-        for path in list_partial_files(&self.0, path)?.into_iter().flatten() {
+        for path in list_partial_files(&self.bundle, path)?.into_iter().flatten() {
             fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
         }
         let directory = RunDirectory::create_with_manifest(Some(path), manifest, &genesis.scenario)?;
@@ -104,33 +110,38 @@ impl BundledRun {
                 .with_context(|| format!("cannot write {name}"))?;
         }
         Recorder::create(&directory, options)?;
-        self.0.write_file(&layout)?;
+        self.bundle.write_file(&layout)?;
         Plan { is_from_bundle: true, ..plan.clone() }.write(&layout)?;
         // This file comes last, so that its absence marks a directory whose creation was cut short.
         genesis.write_file(&layout.get_genesis_path())
     }
 
     pub fn wait_for_takeover(&self, changes: &DeploymentChanges, interrupt: &AtomicBool) -> Result<StandbyOutcome> {
-        let (mut plan, log_directory) = (self.0.plan.clone(), tempfile::tempdir()?);
+        let (mut plan, log_directory) = (self.bundle.plan.clone(), tempfile::tempdir()?);
         changes.update_plan(&mut plan);
-        let cluster = &self.0.cluster;
-        check_builds(&plan, &list_admitted_hosts(cluster)?)?;
+        let cluster = &self.bundle.cluster;
+        let hosts = list_admitted_hosts(cluster)?;
+        check_builds(&plan, &hosts)?;
+        self.has_host_answered.fetch_or(!hosts.is_empty(), Ordering::Relaxed);
         plan.coordinator_id = u64::from_le_bytes(generate_random_bytes()?).max(1);
         plan.build_id = Some(slotsim_results::get_build_id()?);
         plan.joined_hosts = cluster.list_joined_hosts();
         let (supervisor, outputs) = SupervisorHandle::start_coordinator(
             log_directory.path(),
-            plan.create_supervisor_settings(&self.0.genesis.config),
-            CoordinatorSettings { is_standby: true, ..create_coordinator_settings(&plan, &self.0.genesis.config)? },
+            plan.create_supervisor_settings(&self.bundle.genesis.config),
+            CoordinatorSettings {
+                is_standby: true,
+                ..create_coordinator_settings(&plan, &self.bundle.genesis.config)?
+            },
             plan.coordinator_id,
             create_transport(cluster.clone()),
         )?;
         let (_introduction_guard, end) = mpsc::channel::<()>();
-        let (peers, mut waiting_processes) = (cluster.clone(), Default::default());
+        let (peers, mut survey) = (cluster.clone(), StandbySurvey::new(self.has_host_answered.clone()));
         let (completion_sender, completions) = mpsc::channel();
         thread::spawn(move || {
             while end.recv_timeout(INTRODUCTION_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                if !introduce_standby(&peers, &plan, &mut waiting_processes) {
+                if !introduce_standby(&peers, &mut plan, &mut survey) {
                     _ = completion_sender.send(());
                     break;
                 }
@@ -144,7 +155,13 @@ impl BundledRun {
                     Ok(Output::TakeOver) => return Ok(StandbyOutcome::CoordinatorLost),
                     Ok(Output::Stop(Cause::SilentHosts(_))) => {
                         // Hosts of another release that have started meanwhile are silent too.
-                        return list_admitted_hosts(cluster).map(|_| StandbyOutcome::HostsExited);
+                        list_admitted_hosts(cluster)?;
+                        ensure!(
+                            self.has_host_answered.load(Ordering::Relaxed),
+                            "no host has answered within --host-timeout, so this standby protects no run; start it once \
+                             the hosts run, with the current bundle.json, or omit --standby to continue a stopped run"
+                        );
+                        return Ok(StandbyOutcome::HostsExited);
                     }
                     Ok(Output::Stop(Cause::RunComplete(_))) => return Ok(StandbyOutcome::RunComplete),
                     Ok(Output::Stop(cause)) => return Err(cause.into()),
@@ -200,4 +217,18 @@ pub(crate) fn add_joined_hosts(layout: &Layout, hosts: &[JoinedHost]) -> Result<
 /// Returns whether a coordinator has ended with `error` because another one has taken over its hosts.
 pub fn is_replaced(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Cause::Replaced))
+}
+
+/// Returns whether `error` says that another process has the lock of the run directory.
+pub fn is_directory_in_use(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(slotsim_results::Error::InUse(_)))
+}
+
+/// Waits until no process has the lock of the run directory at `path`, or the directory is gone.
+pub fn wait_for_directory(path: &Path, interrupt: &AtomicBool) -> Result<()> {
+    while matches!(lock_directory(path), Err(slotsim_results::Error::InUse(_))) {
+        ensure!(!interrupt.load(Ordering::Relaxed), "interrupted before the takeover");
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -12,7 +14,7 @@ use slotsim_channel::Client;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::plan::{Plan, PlanUpdate};
-use slotsim_supervisor::{HostIndex, ProcessId};
+use slotsim_supervisor::{HostIndex, JoinedHost, ProcessId};
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,15 +30,17 @@ pub fn check_builds(plan: &Plan, hosts: &[HostStatus]) -> Result<()> {
 }
 
 /// Adds the joined hosts that the admitted hosts know to `cluster`. The log has only the address at which each has joined.
-pub fn learn_joined_hosts(cluster: &ClusterSettings) -> Result<()> {
-    let build = slotsim_results::get_build_id()?.to_string();
+pub fn learn_joined_hosts(cluster: &ClusterSettings) {
+    call_hosts(cluster, request_joined_hosts).into_iter().flatten().for_each(|hosts| cluster.learn_hosts(&hosts));
+}
+
+/// Returns `None` unless the host is admitted.
+fn request_joined_hosts(mut client: Client) -> Option<Vec<JoinedHost>> {
+    let build = slotsim_results::get_build_id().ok()?.to_string();
     let request = Request::Join(Json(JoinRequest { build, host: None, origin: None }));
-    let responses = call_hosts(cluster, |mut client| client.send_request::<Json<JoinResponse>>(&request).ok()?.0.ok());
+    let (joined_hosts, _, members) = client.send_request::<Json<JoinResponse>>(&request).ok()?.0.ok()?;
     // Only an admitted host lists members.
-    for (joined_hosts, ..) in responses.into_iter().flatten().filter(|(_, _, members)| !members.is_empty()) {
-        cluster.learn_hosts(&joined_hosts);
-    }
-    Ok(())
+    (!members.is_empty()).then_some(joined_hosts)
 }
 
 /// Returns whether every remaining host of `plan` neither answers nor refuses a connection, so that all may still be running.
@@ -93,17 +97,44 @@ pub fn notify_outdated_host(cluster: &ClusterSettings, host_index: HostIndex, pl
     }
 }
 
-/// Sends `plan` to each host that has had none in two calls in a row, whose processes are in `waiting_processes`. A host starts
-/// its supervisor only then, and a standby would otherwise take it for silent. Returns false if a host knows that the run is complete.
-pub fn introduce_standby(cluster: &ClusterSettings, plan: &Plan, waiting_processes: &mut BTreeSet<ProcessId>) -> bool {
+/// What the previous calls of [`introduce_standby`] have found.
+#[derive(Default)]
+pub struct StandbySurvey {
+    has_host_answered: Arc<AtomicBool>,
+    /// The processes that had no plan in the last call.
+    waiting_processes: BTreeSet<ProcessId>,
+    /// The number of the generation from which the addresses of the joined hosts are.
+    generation_number: u64,
+}
+
+impl StandbySurvey {
+    /// It sets `has_host_answered` at the first answer of any host.
+    pub fn new(has_host_answered: Arc<AtomicBool>) -> StandbySurvey {
+        StandbySurvey { has_host_answered, ..StandbySurvey::default() }
+    }
+}
+
+/// Sends `plan` to each host that has had none in two calls in a row. A host starts its supervisor only then, and a standby would
+/// otherwise take it for silent. It also updates the joined hosts in `cluster` and `plan` after each generation, because `resume`
+/// may have moved them. Returns false if a host knows that the run is complete.
+pub fn introduce_standby(cluster: &ClusterSettings, plan: &mut Plan, survey: &mut StandbySurvey) -> bool {
+    let StandbySurvey { has_host_answered, waiting_processes, generation_number } = survey;
     let introduce_to_host = |mut client| {
         let status = request_status(&mut client).ok()?;
+        has_host_answered.store(true, Ordering::Relaxed);
         if status.plan_version.0 == 0 && waiting_processes.contains(&status.process_id) {
             send_first_plan(&mut client, status.process_id, plan);
         }
-        Some(status)
+        Some((status, client))
     };
-    let statuses = Vec::from_iter(call_hosts(cluster, introduce_to_host).into_iter().flatten());
+    let (statuses, clients): (Vec<_>, Vec<_>) = call_hosts(cluster, introduce_to_host).into_iter().flatten().unzip();
+    let generations = statuses.iter().zip(clients).filter_map(|(status, client)| Some((status.generation?.0, client)));
+    if let Some((number, client)) = generations.filter(|(number, _)| number > generation_number).max_by_key(|it| it.0)
+        && let Some(hosts) = request_joined_hosts(client)
+    {
+        cluster.replace_hosts(&hosts);
+        (plan.joined_hosts, *generation_number) = (hosts, number);
+    }
     let mut waiting_hosts = statuses.iter().filter(|status| status.plan_version.0 == 0);
     *waiting_processes = waiting_hosts.clone().map(|status| status.process_id).collect();
     // A host that joins a running generation can have seen the end of a timeline that a restore has discarded.
@@ -178,6 +209,45 @@ mod tests {
         let role = HostRole::Join { address: None };
         let error = run_cluster_host(&layout.get_bundle_path(), role, directory.path(), Duration::ZERO).unwrap_err();
         assert!(error.to_string().contains("host 0 (127.0.0.1) runs another release"), "{error}");
+    }
+
+    #[test]
+    fn standby_takes_the_addresses_of_joined_hosts_only_from_a_later_generation() {
+        let create_host =
+            |last_byte| JoinedHost { id: 1, name: "b".into(), address: ([127, 0, 0, last_byte], 0).into() };
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let address = listener.local_addr().unwrap();
+        let generation = Arc::new(parking_lot::Mutex::new((0, create_host(2))));
+        let served_generation = generation.clone();
+        serve_requests(listener, key, None, move |request| {
+            let (number, host) = served_generation.lock().clone();
+            if matches!(request, Request::Join(_)) {
+                return Ok(borsh::to_vec(&Json(JoinResponse::Ok((vec![host], Vec::new(), vec![0, 1]))))?);
+            }
+            Ok(borsh::to_vec(&Json(HostStatus {
+                process_id: 1,
+                build_id: None,
+                plan_version: (1, 1),
+                is_admitted: true,
+                is_launched: false,
+                generation: Some((number, 1)),
+                is_stop_requested: false,
+                is_exiting: false,
+                was_run_complete: false,
+                host_addresses: Vec::new(),
+                genesis_monotonic_time: None,
+                monotonic_time: slotsim_types::MonotonicTime::ZERO,
+            }))?)
+        });
+        let cluster = ClusterSettings::new(key, address, vec![address]);
+        cluster.learn_hosts(&[create_host(2)]);
+        let (mut plan, mut survey) = Default::default();
+        for (number, last_byte, expected_byte) in [(2, 3, 3), (1, 2, 3), (3, 4, 4)] {
+            *generation.lock() = (number, create_host(last_byte));
+            assert!(introduce_standby(&cluster, &mut plan, &mut survey));
+            let expected = create_host(expected_byte).address;
+            assert_eq!((cluster.get_host_address(1), plan.joined_hosts[0].address), (Some(expected), expected));
+        }
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# A standby that no host had answered exited with 0
+
+Found by an independent test of the operator's tools, by a model, and reproduced on the real programs.
+
+**Symptom.** A standby started before the hosts. After `--host-timeout` it printed "No host answers any more" and exited with 0, although it had protected nothing.
+
+**Cause.** Any silence of the hosts counted as the end of the run.
+
+**Fix.** The standby exits with 2 and names the remedy, unless a host has answered it. It does not wait without a timeout, because the run may be over.
+
+**Limit.** It still exits with 0 if hosts that have answered are gone, because it cannot tell whether they have completed the run.
+
+**Test.** `standby_that_no_host_has_answered_fails` failed without the fix.
