@@ -33,7 +33,7 @@ use crate::remote::{
 };
 use crate::replay::resume_recorder;
 use crate::run::{PreparedRun, check_local_host};
-use crate::stale_hosts::StaleHostReleaser;
+use crate::stale_hosts::{StaleHostReleaser, release_hosts_with_children};
 use crate::start_files::StartFiles;
 use crate::supervision::ExitTimer;
 
@@ -243,9 +243,6 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         let has_running_hosts = hosts.iter().any(|host| host.genesis_monotonic_time.is_some() || !has_launcher)
             && !hosts.iter().any(|host| host.is_exiting);
         let recorder = self.read_recording()?;
-        let start_releaser = |layout: &Layout, cluster: &_| {
-            StaleHostReleaser::start(layout, cluster, has_launcher).map_err(StartError::from)
-        };
         let mut _releaser = None;
         let launcher = if has_running_hosts {
             crate::remote::check_builds(&self.plan, &hosts).map_err(StartError::from)?;
@@ -263,12 +260,13 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         } else {
             let launcher = launcher.map_err(StartError::from)?;
             start_files.write_backup(&self.layout)?;
-            // The process of a waiting host exits only after the other hosts that it has started.
-            let early_releaser = has_launcher.then(|| start_releaser(&self.layout, &bundle.cluster)).transpose()?;
-            release_hosts(&bundle.cluster, |host| host.is_admitted || host.is_stop_requested || has_launcher)?;
-            drop(early_releaser);
+            match has_launcher {
+                true => release_hosts_with_children(&self.layout, &bundle.cluster, true, |_| true)?,
+                false => release_hosts(&bundle.cluster, |host| host.is_admitted || host.is_stop_requested)?,
+            }
             let assignment = Some(self.prepare_launch(&mut bundle, changes, launcher.as_ref())?);
-            _releaser = Some(start_releaser(&self.layout, &bundle.cluster)?);
+            _releaser =
+                Some(StaleHostReleaser::start(&self.layout, &bundle.cluster, has_launcher).map_err(StartError::from)?);
             launcher.map(|launcher| Launch { launcher, assignment })
         };
         // The previous coordinator may have been lost during the final check.

@@ -15,8 +15,8 @@ use slotsim_files::{add_checksum, replace_file_with_mode};
 use slotsim_supervisor::GenerationId;
 
 use crate::options::DeploymentChanges;
-use crate::remote::{Launcher, is_extracted, list_admitted_hosts, release_hosts};
-use crate::stale_hosts::record_stale_hosts;
+use crate::remote::{Launcher, is_extracted, list_admitted_hosts};
+use crate::stale_hosts::{record_stale_hosts, release_hosts_with_children};
 use crate::takeover::add_joined_hosts;
 
 /// It exists from the first change of a start file until the admission or the restore.
@@ -119,7 +119,9 @@ impl StartFiles {
                 // The hosts that the killed process has launched may have ports that the restored files assign to others,
                 // or a directory without the run's data.
                 if !are_addresses_kept || !is_directory_kept {
-                    release_hosts(&cluster, |host| !host.is_admitted && (host.is_launched || !are_addresses_kept))?;
+                    release_hosts_with_children(layout, &cluster, false, |host| {
+                        !host.is_admitted && (host.is_launched || !are_addresses_kept)
+                    })?;
                 }
             }
         }
