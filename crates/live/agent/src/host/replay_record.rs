@@ -33,14 +33,16 @@ impl ReplayRecord {
     }
 }
 
-/// Reads the record at `path`, and adds the nodes whose `stores` have the expected history. An absent or corrupt file has no node.
+/// Reads the record at `path`, and adds the nodes whose `stores` durably have the expected history. An absent or corrupt file has no node.
 pub fn read_replay_commit(path: &Path, stores: &HostedStores) -> Result<ReplayCommit> {
     let ReplayRecord { generation, mut nodes, mut expected_histories } =
         discard_invalid_data(retry_io_errors(|| read_json(path)))?.flatten().unwrap_or_default();
     expected_histories.retain(|node, _| !nodes.contains(node));
     for (node, history) in expected_histories {
         let store = discard_invalid_data(stores.read_store(node))?.flatten();
-        nodes.extend(store.is_some_and(|(_, it)| it.is_intact && it.history == history).then_some(node));
+        let has_writes = store.is_some_and(|(_, it)| it.is_intact && it.history == history);
+        // A node that was killed before its sync has left the writes in the page cache alone.
+        nodes.extend((has_writes && stores.sync_log(node).is_ok()).then_some(node));
     }
     Ok(ReplayCommit { generation, nodes })
 }
@@ -83,6 +85,13 @@ mod tests {
         assert_eq!(read_nodes(), [node]);
         drop(open_for_replay(3));
         assert_eq!(read_nodes(), [node], "a later replay that has failed has changed the store");
+
+        // Either log file has every write. `/dev/null` reads like an empty one, and its sync fails.
+        let log_path = directory.join("log-0");
+        fs::write(&log_path, "").unwrap();
+        assert_eq!(read_nodes(), [node]);
+        fs::remove_file(&log_path).and_then(|()| std::os::unix::fs::symlink("/dev/null", &log_path)).unwrap();
+        assert_eq!(read_nodes(), [], "a store counts without a sync");
     }
 
     /// The sync of a FIFO fails with `EINVAL`.

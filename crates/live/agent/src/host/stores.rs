@@ -174,6 +174,12 @@ impl HostedStores {
         Ok(self.has_files(node)?.then_some((report, progress)))
     }
 
+    /// Makes the write-ahead log of the store of `node` durable.
+    pub fn sync_log(&self, node: NodeId) -> Result<()> {
+        let directory = self.get_directory(node);
+        retry_io_errors(|| slotsim_store::sync_log(&directory).map_err(Into::into).and_then(|()| sync_path(&directory)))
+    }
+
     /// Returns what this process knows of a store that it has stamped.
     pub fn get_report(&self, node: NodeId) -> Option<StoreReport> {
         *self.stores[node.as_usize()].report.lock()
