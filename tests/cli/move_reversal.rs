@@ -1,6 +1,7 @@
 //! A planned move whose replay differs.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::process::Output;
 
 use nix::sys::signal::{Signal, kill};
@@ -79,16 +80,22 @@ fn moved_stores_are_rebuilt_for_the_restart_if_a_later_replay_differs() {
 #[test]
 #[ignore = "needs many processes"]
 fn moved_stores_are_rebuilt_although_their_host_restarts_after_the_difference() {
-    check_rebuild_after_restart(false);
+    check_rebuild_after_restart(false, true);
 }
 
 #[test]
 #[ignore = "needs many processes"]
 fn only_the_absent_one_of_the_moved_stores_is_lost_if_their_host_restarts_after_the_difference() {
-    check_rebuild_after_restart(true);
+    check_rebuild_after_restart(true, false);
 }
 
-fn check_rebuild_after_restart(is_store_deleted: bool) {
+#[test]
+#[ignore = "needs many processes"]
+fn admission_preserves_the_flush_position_of_an_absent_store() {
+    check_rebuild_after_restart(true, true);
+}
+
+fn check_rebuild_after_restart(is_store_deleted: bool, is_journal_kept: bool) {
     let (workspace, _ports, run, _hosts) = start_run("");
     let joined_host = spawn_joining_host(&workspace, "out/bundle.json", 4);
     wait_for_hosts(&workspace, &[0, 1, 2]);
@@ -115,12 +122,18 @@ fn check_rebuild_after_restart(is_store_deleted: bool) {
     wait_until("the replay has differed", || fs::read_to_string(&state_path).unwrap().contains("replay differs"));
     kill_process(joined_host);
     markers.iter().for_each(|path| fs::write(path, "").unwrap());
-    let mut expected_loss_counts = [0; 9];
+    let (mut expected_loss_counts, mut position_file) = ([0; 9], None);
     if is_store_deleted {
         let node = endpoints.iter().position(|it| markers[0].parent().unwrap().ends_with(&it.data_directory)).unwrap();
         fs::remove_dir_all(markers[0].parent().unwrap()).unwrap();
-        // Without that file, a stamp from the admission would make the empty store valid.
-        fs::remove_file(workspace.get_path(&format!("disks/host-2/flush-positions/{node}"))).unwrap();
+        let path = workspace.get_path(&format!("disks/host-2/flush-positions/{node}"));
+        if is_journal_kept {
+            position_file = Some(File::open(path).unwrap());
+        } else {
+            // Without these files, a stamp from the admission would make the empty store valid.
+            fs::remove_file(path).unwrap();
+            fs::remove_file(workspace.get_path("disks/host-2/hosts/2/journal")).unwrap();
+        }
         expected_loss_counts[node] = 1;
     }
     let _joined_host = spawn_host(&workspace, 2);
@@ -133,6 +146,8 @@ fn check_rebuild_after_restart(is_store_deleted: bool) {
     wait_until("the restart is checked", || count_rows(&workspace) as u64 > slot.0 + 10);
     wait_for_hosts(&workspace, &[0, 1, 2]);
     assert!(!markers.iter().any(|path| path.exists()), "a store is not rebuilt");
+    // A node writes that file in place, and only an admission replaces it.
+    assert!(position_file.is_none_or(|file| file.metadata().unwrap().nlink() == 0), "the position is not preserved");
     assert_loss_counts(&workspace, run, expected_loss_counts);
 }
 

@@ -58,7 +58,7 @@ pub use flusher::Flusher;
 pub use journal_recovery::{stage_journal, sync_log};
 pub use layout::{ExternalPaths, STAMP_FILE_PREFIX, is_custody_expired};
 pub use log::StorePosition;
-pub use loss::{get_journaled_position, has_lost_flushed_data, read_latest_flush};
+pub use loss::{get_journaled_position, has_lost_flushed_data, preserve_journaled_position, read_latest_flush};
 pub use progress::{StoreProgress, read_store_progress};
 pub use reader::Reader;
 pub use repair::ShardSync;

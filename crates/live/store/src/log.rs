@@ -74,6 +74,15 @@ pub(crate) struct FlushRecord {
     pub frames: Vec<u8>,
 }
 
+impl FlushRecord {
+    /// Returns the position that follows the flush; `None` if its first frame is not of the store with `seed`.
+    pub fn decode_end(&self, seed: u64) -> Option<LogPosition> {
+        let header = self.frames.strip_prefix(&FRAME_MAGIC)?.get(..HEADER_BYTES)?;
+        let FrameHeader { rotation, .. } = decode_checked(get_frame_seed(seed, self.offset), header)?;
+        Some(LogPosition { rotation, offset: self.offset + self.frames.len() as u64 })
+    }
+}
+
 /// Tells apart the rotations with one `number` in different timelines.
 pub(crate) fn compute_rotation_id(number: u64, checkpoint: &[u8]) -> u64 {
     xxh3_64_with_seed(checkpoint, number)

@@ -4,10 +4,10 @@ use crate::{
     bad_sector::{PagedFile, read_file},
     error::{IoContext, Result},
     layout::{ExternalPaths, Layout, decode_checked, delete_file, encode_checked, open_writable, sync_path},
-    log::{LogPosition, StorePosition, read_rotations},
+    log::{FlushRecord, LogPosition, StorePosition, read_rotations},
 };
 use slotsim_files::{Durability, replace_file};
-use slotsim_journal::{HostJournal, Ticket};
+use slotsim_journal::{HostJournal, JournalContents, Ticket};
 use slotsim_types::{Config, NodeId};
 use std::{
     fs,
@@ -73,6 +73,23 @@ pub fn read_latest_flush(
 ) -> Option<StorePosition> {
     let position = read_flush_position(&Layout::new_audited(directory, config, node, external_paths));
     position.ok()?.to_store_position()
+}
+
+/// Durably raises [`ExternalPaths::flush_position`] to the latest flush of `node` in `journal`. A store that is restored after the
+/// deletion of that journal then shows its loss if it lacks that flush.
+pub fn preserve_journaled_position(
+    journal: &JournalContents,
+    directory: &Path,
+    config: Arc<Config>,
+    node: NodeId,
+    external_paths: ExternalPaths,
+) -> Result<()> {
+    let layout = Layout::new_audited(directory, config, node, external_paths);
+    let mut records = journal.records.iter().rev().filter_map(|it| borsh::from_slice::<FlushRecord>(&it.payload).ok());
+    let end = records.find(|record| record.node == node).and_then(|record| record.decode_end(layout.seed));
+    let Some((end, path)) = end.zip(layout.external_paths.flush_position.as_ref()) else { return Ok(()) };
+    let position = read_position_file(&layout)?.unwrap_or_default().max(end);
+    replace_file(path, &encode_checked(layout.seed, &position), Durability::Synced).add_context("replace", path)
 }
 
 /// Returns whether a store that no process has open records a loss, or has a log that ends before its latest flush.

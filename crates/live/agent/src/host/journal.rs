@@ -15,8 +15,11 @@ use slotsim_clock::ClockTable;
 use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_journal::{HostJournal, JournalContents};
 use slotsim_node::remove_uncommitted_events;
-use slotsim_store::{SectorReader, StagedLogs, read_store_progress, select_journal_capacity, stage_journal, sync_log};
-use slotsim_supervisor::Input;
+use slotsim_store::{
+    SectorReader, StagedLogs, preserve_journaled_position, read_store_progress, select_journal_capacity, stage_journal,
+    sync_log,
+};
+use slotsim_supervisor::{Input, Lineage};
 use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, Slot};
 
 use super::clock::ProtocolClock;
@@ -84,6 +87,21 @@ impl JobContext {
         let lock = lock_directory(&self.layout, self.host_index)?;
         Ok(stage_host_journal(&self.layout, &self.config, self.host_index)?
             .map(|(contents, logs)| (lock, contents, logs)))
+    }
+
+    /// An admission-only generation lists no loss, so an invalid store can be restored after the `previous` journal is deleted.
+    /// Its flush position then tells whether it lacks a flush of that journal.
+    pub fn preserve_flush_positions(&self, previous: &JournalContents, lineage: &Lineage) -> Result<()> {
+        let is_hosted = |node: &NodeId| lineage.node_hosts[node.as_usize()] == self.host_index;
+        iter_nodes(&self.config).filter(is_hosted).filter(|&it| self.validate_store(it).is_some()).try_for_each(
+            |node| {
+                let arguments = self.layout.get_node_arguments(&self.config, node);
+                retry_io_errors(|| {
+                    let (directory, paths) = (&arguments.data_directory, arguments.get_external_store_paths());
+                    Ok(preserve_journaled_position(previous, directory, self.config.clone(), node, paths)?)
+                })
+            },
+        )
     }
 
     /// Replaces the `previous` journal, and starts the threads of the new one. The directory must be locked.

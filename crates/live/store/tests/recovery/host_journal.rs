@@ -2,7 +2,7 @@
 
 use super::*;
 use slotsim_journal::{HostJournal, JournalContents};
-use slotsim_store::stage_journal;
+use slotsim_store::{has_lost_flushed_data, preserve_journaled_position, stage_journal};
 
 const NODE_COUNT: u64 = 3;
 const PAGE_BYTES: usize = 4096;
@@ -95,6 +95,34 @@ fn power_loss_leaves_a_prefix_of_the_flushes_with_every_synced_one() {
         lost_counts.insert(48 - host.recover_flushes(&files));
     }
     assert!(lost_counts.len() > 3 && lost_counts.last() == Some(&8), "{lost_counts:?}");
+}
+
+#[test]
+fn store_that_is_restored_after_the_deletion_of_the_journal_shows_whether_it_lacks_a_flush() {
+    let (host, node) = (Host::new(256 << 10), NodeId(0));
+    let mut stores = host.open_stores();
+    (1..=5).for_each(|number| host.write_flush(&mut stores, number));
+    let durable = host.read_files();
+    host.write_flush(&mut stores, 6);
+    drop(stores);
+    let (cached, directory, config) = (host.read_files(), &host.directories[&node], &host.disk.config);
+    let contents = JournalContents::read(&cached[&host.disk.get_path("journal")][..]).unwrap().unwrap();
+    let get_paths =
+        || ExternalPaths { flush_position: Some(directory.with_extension("position")), ..ExternalPaths::default() };
+    let is_lost_with_logs = |files: &Files| {
+        fs::create_dir_all(directory).unwrap();
+        for path in ["log-0", "log-1"].map(|name| directory.join(name)) {
+            fs::write(&path, &files[&path]).unwrap();
+        }
+        has_lost_flushed_data(directory, config.clone(), node, get_paths()).unwrap()
+    };
+    durable.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    assert!(!is_lost_with_logs(&durable), "the power loss has left a sign of flush 6 outside the journal");
+
+    fs::remove_dir_all(directory).unwrap();
+    preserve_journaled_position(&contents, directory, config.clone(), node, get_paths()).unwrap();
+    assert!(!directory.exists());
+    assert_eq!([&durable, &cached].map(is_lost_with_logs), [true, false]);
 }
 
 #[test]

@@ -176,6 +176,9 @@ impl Agent {
             self.staged_logs = None;
             let (previous_journal, events) = (context.apply_previous_journal()?, self.event_sender.clone());
             context.claim_directory()?;
+            if let Some(journal) = previous_journal.as_ref().filter(|_| start.is_admission_only()) {
+                context.preserve_flush_positions(journal, lineage)?;
+            }
             context.layout.remove_completion(context.host_index)?;
             context
                 .start_journal(previous_journal, start.time, move |error| _ = events.send(AgentEvent::Failed(error)))?;
