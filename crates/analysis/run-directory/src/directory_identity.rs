@@ -1,6 +1,7 @@
 //! Tells a run's own directory from another one at the same path.
 
 use crate::error::{Error, Result, WithPath};
+pub use slotsim_files::LOCK_FILE;
 use slotsim_files::PinnedDirectory;
 use std::{
     fs::{self, Metadata},
@@ -9,8 +10,6 @@ use std::{
     path::{Path, PathBuf},
     sync::OnceLock,
 };
-
-pub const LOCK_FILE: &str = "lock";
 
 /// The device and the inode number.
 pub(crate) type FileId = (u64, u64);

@@ -4,6 +4,7 @@
 extern crate slotsim_console;
 
 pub mod audit;
+pub mod checkpoint_failures;
 pub mod data_service;
 pub mod event_sink;
 pub mod host;

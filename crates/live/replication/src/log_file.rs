@@ -117,7 +117,12 @@ impl LogFile {
         self.file.is_none() && self.read_length() != self.initial_length
     }
 
+    fn reopen_directory(&self) {
+        self.pinned_directory.iter().for_each(PinnedDirectory::reopen_working_directory);
+    }
+
     fn read_length(&self) -> Option<u64> {
+        self.reopen_directory();
         fs::metadata(&self.path).ok().map(|metadata| metadata.len())
     }
 
@@ -127,6 +132,7 @@ impl LogFile {
             self.create_file()?;
         }
         if let Some(index) = writes.iter().rposition(|write| write.get_archive_length().is_some()) {
+            self.reopen_directory();
             for write in writes {
                 if let Some(input_count) = write.get_archive_length() {
                     self.archive.write_inputs(input_count, write.get_new_archived_inputs())?;
@@ -272,6 +278,33 @@ mod tests {
         fs::remove_dir_all(&moved_path).unwrap();
         file.replace_contents(&[], &versions).unwrap_err();
         assert_eq!(fs::read_dir(&path).unwrap().count(), 0, "the log is in the directory of another run");
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn compaction_follows_a_new_working_directory_only_of_the_same_run() {
+        let (directory, versions) = (tempfile::tempdir().unwrap(), StoreVersions::new());
+        let [working_path, lock_path] = ["working-directory", "lock"].map(|name| directory.path().join(name));
+        let create_working_directory = || {
+            _ = fs::remove_dir_all(&working_path);
+            fs::create_dir_all(working_path.join("probe")).unwrap();
+        };
+        create_working_directory();
+        let _lock = File::create(&lock_path).unwrap();
+        let mut file = LogFile::read_file(directory.path(), NODE_COUNT).unwrap().0;
+        file.pin_directory().unwrap();
+        let compaction = [list_writes().remove(0).1];
+        assert!(compaction[0].get_archive_length().is_some());
+        // The first write also creates the file.
+        for _ in 0..2 {
+            create_working_directory();
+            file.write_changes(&compaction, &versions).unwrap();
+        }
+        fs::remove_file(&lock_path).unwrap();
+        create_working_directory();
+        file.write_changes(&compaction, &versions).unwrap_err();
+        let _next_lock = File::create(&lock_path).unwrap();
+        file.write_changes(&compaction, &versions).unwrap_err();
     }
 
     #[test]

@@ -10,7 +10,7 @@ mod socket_directory;
 
 pub use checksum::{add_checksum, format_number, has_wrong_checksum, parse_number};
 pub use full_disk::{FULL_DISK_TIMEOUT, RetryingWriter, enable_full_disk_wait, is_disk_full, retry_while_full};
-pub use pinned_directory::{PROBE_DIRECTORY_NAME, PinnedDirectory, WORKING_DIRECTORY_NAME};
+pub use pinned_directory::{LOCK_FILE, PROBE_DIRECTORY_NAME, PinnedDirectory, WORKING_DIRECTORY_NAME};
 use rustix::io::Errno;
 #[cfg(target_os = "linux")]
 pub use socket_directory::SocketDirectory;

@@ -43,6 +43,7 @@ use super::directory::{has_other_run, lock_directory};
 use super::read_barrier::ReadBarrier;
 use super::stores::HostedStores;
 use super::working_directory::WorkingDirectory;
+use crate::checkpoint_failures::CheckpointFailures;
 use crate::rebuild_hosts::{RunHosts, start_rebuilder};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -117,6 +118,7 @@ pub struct JobContext {
     pub parts: Arc<PartStore>,
     /// It has the verified hashes of the catalog's file up to the latest checkpoint.
     pub part_encoder: parking_lot::Mutex<Option<PartEncoder>>,
+    pub checkpoint_failures: CheckpointFailures,
     /// Held while the nodes write a replay, so that a cancelled job cannot overwrite the record of a later one.
     pub replay_commit_lock: parking_lot::Mutex<()>,
     /// Keeps other host processes out of the directory, from the admission on.

@@ -220,6 +220,7 @@ impl HostProcess {
             lock: Default::default(),
             rebuilder: Default::default(),
             part_encoder: Default::default(),
+            checkpoint_failures: Default::default(),
             replay_commit_lock: Default::default(),
             parts,
             input_log,

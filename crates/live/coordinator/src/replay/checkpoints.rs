@@ -7,6 +7,7 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use slotsim_agent::checkpoint_failures::CheckpointFailures;
 use slotsim_agent::part_transfer::{compute_identity, create_part_id, fetch_part, send_part};
 use slotsim_channel::Client;
 use slotsim_checkpoint::{
@@ -57,8 +58,10 @@ impl CheckpointKeeper {
         let mut writer = CheckpointWriter::new(root, identity, get_open_slot(recorder).0, 0);
         let (mut encoder, (sender, requests)) = (PartEncoder::new(root, identity), mpsc::channel());
         *self.copied_slot.lock() = cluster.is_some().then_some(Slot::GENESIS);
+        let failures = Arc::<CheckpointFailures>::default();
         let thread = thread::Builder::new().name("checkpoints".into()).spawn(move || {
             for WriteRequest { slot, state, files, part } in requests {
+                pinned_directory.reopen_working_directory();
                 // The pinned directory may have been emptied for another run.
                 let result = directory.verify_identity().map_err(std::io::Error::other);
                 let result = result.and_then(|()| writer.write_checkpoint(slot.0, state.clone(), files.clone()));
@@ -68,7 +71,7 @@ impl CheckpointKeeper {
                     files.into_iter().filter(|_| cluster.is_some()).map(|file| (file.name, file.length)).collect();
                 let (part, cluster) =
                     (result.and_then(|()| encoder.encode_part(id, state, copied_files)), cluster.clone());
-                let pinned_directory = pinned_directory.clone();
+                let (pinned_directory, failures) = (pinned_directory.clone(), failures.clone());
                 // A host that does not answer must not delay the next checkpoint, or the end of the run.
                 thread::spawn(move || {
                     // The part's files are read through it.
@@ -78,6 +81,7 @@ impl CheckpointKeeper {
                         let mut clients = cluster.iter().flat_map(|cluster| iter_clients(cluster, holders));
                         clients.try_for_each(|mut client| send_part(&mut client, &part)).map(|()| part.compute_digest())
                     });
+                    failures.report_result("the coordinator", &result);
                     supervisor.send_input(match result {
                         Ok(digest) => Input::PartStored { checkpoint: plan.id, owner: Party::Coordinator, digest },
                         Err(_) => Input::AbandonCheckpoint(plan.id),

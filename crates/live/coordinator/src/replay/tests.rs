@@ -160,6 +160,22 @@ fn checkpoints_and_audited_slot_stay_out_of_the_next_run_at_the_same_path() {
     }
 }
 
+#[test]
+fn checkpoint_is_written_after_the_working_directory_was_created_again() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, options, plan) = create_run(root.path());
+    let _lock = slotsim_results::lock_directory(root.path()).unwrap();
+    let (mut recorder, keeper) = (Recorder::create(&directory, options).unwrap(), CheckpointKeeper::default());
+    plan.layout.create_working_directory().unwrap();
+    keeper.start_writer(&directory, &recorder, None).unwrap();
+    std::fs::remove_dir_all(root.path().join(slotsim_files::WORKING_DIRECTORY_NAME)).unwrap();
+    plan.layout.create_working_directory().unwrap();
+    keeper.save_local_checkpoint(&mut recorder).unwrap();
+    keeper.stop_writer();
+    let entries = root.path().join(slotsim_checkpoint::CHECKPOINT_DIRECTORY).read_dir().unwrap();
+    assert_eq!(entries.filter(|entry| entry.as_ref().unwrap().path().is_file()).count(), 1);
+}
+
 /// Its first read is overlapped by a replay, during which it finds nothing and fails.
 struct ReplayedStores {
     gate: Arc<ReplayGate>,

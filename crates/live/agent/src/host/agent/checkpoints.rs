@@ -66,7 +66,10 @@ impl Agent {
             let part = context.save_nodes(&switch, &nodes, plan.id.time);
             find_broken_seal(&part).into_iter().for_each(|node| _ = events.send(AgentEvent::StoreDamaged(node)));
             _ = events.send(AgentEvent::NodesSaved(plan.id, started_at.elapsed()));
-            if part.and_then(|part| context.store_part(&plan, part, &token)).is_err() {
+            let result = part.and_then(|part| context.store_part(&plan, part, &token));
+            let result = result.map_err(|error| context.layout.expand_error(error));
+            context.checkpoint_failures.report_result(&format!("host {}", context.host_index), &result);
+            if result.is_err() {
                 context.supervisor.send_input(Input::AbandonCheckpoint(plan.id));
             }
             slotsim_node::release_freed_memory();
