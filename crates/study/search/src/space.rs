@@ -141,6 +141,9 @@ mod tests {
 
     #[test]
     fn only_the_slots_option_shortens_the_runs() {
+        let variants = "attack=none(),late(faults.1.kind=vanish,faults.1.slots=2000)";
+        let space = create_space("standard", &["faults=[{kind='vanish',slots='3',every=500}]"], None, &[variants]);
+        assert_eq!(space.unwrap().slot_count, 50_000);
         for assignment in [
             "seed=1",
             "faults=[]",

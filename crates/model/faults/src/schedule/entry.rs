@@ -15,7 +15,7 @@ pub(super) struct FaultEntry {
     pub kind: FaultKind,
     pub scope: Scope,
     pub timing: FaultTiming,
-    settings: Arc<FaultSettings>,
+    pub settings: Arc<FaultSettings>,
     /// Whether each repetition selects its nodes anew.
     is_redrawn: bool,
     /// False for a selection such as `random:0` or a `loss` of 0%, with which the fault does nothing.
@@ -200,27 +200,13 @@ impl FaultEntry {
         }
     }
 
-    /// Returns the slot from which the window of this new or changed fault of a fork counts at the earliest. A fault without
-    /// `slots` starts at the fork, unless it is among `earlier_faults` with other draws or changes one that is in progress.
-    pub fn find_min_window_slot(&self, earlier_faults: &[FaultEntry], context: &FaultContext) -> u64 {
-        if self.settings.slots.is_some() {
-            return 0;
-        }
-        let fork_slot = Slot(self.timing.configured_slots.start);
-        let is_in_progress = |earlier: &FaultEntry| {
-            let end_time = earlier.get_active_times(fork_slot - 1).map(|times| times.end);
-            end_time == Some(context.config.get_slot_start(fork_slot))
-        };
-        let candidates = earlier_faults.iter().filter(|earlier| earlier.timing.configured_slots.end == u64::MAX);
-        let unchanged = candidates.clone().find(|earlier| earlier.settings == self.settings);
-        unchanged
-            .or_else(|| candidates.clone().find(|earlier| self.is_version_of(earlier) && is_in_progress(earlier)))
-            .map_or(fork_slot.0, |earlier| earlier.timing.min_window_slot)
-    }
-
-    /// Returns whether `earlier` has the same settings, or the same kind, first slot and ordinal among such faults.
+    /// Returns whether `earlier` has the same kind, first slot and selection of nodes.
     pub fn is_version_of(&self, earlier: &FaultEntry) -> bool {
-        self.settings == earlier.settings || self.timing.seed == earlier.timing.seed
+        let get_key = |FaultEntry { kind, settings, .. }: &FaultEntry| {
+            let first_slot = settings.slots.as_ref().map(|slots| slots.get_first());
+            (*kind, first_slot, settings.validators.clone(), settings.builders.clone(), settings.groups.clone())
+        };
+        get_key(self) == get_key(earlier)
     }
 
     /// Returns whether a fork leaves `earlier` as it is, by listing this fault.

@@ -8,6 +8,7 @@ mod clock_skew;
 mod command;
 mod disk_damage;
 mod entry;
+mod fork_windows;
 mod interval_cache;
 mod node_actions;
 mod queries;

@@ -1,6 +1,7 @@
 //! The faults of a run, and the queries that engines and wrappers make.
 
 use super::entry::{Effect, FaultEntry};
+use super::fork_windows::set_min_window_slots;
 use super::slot_cache::{Occurrence, ResolvedSlot, SlotCache};
 use super::{FaultChange, FaultCommand, FaultSettings, LocalFaults};
 use crate::{ActiveFaults, BuilderFaults, FaultContext, FaultKind, definition::Scope, node_condition::NodeCondition};
@@ -95,9 +96,7 @@ impl FaultSchedule {
                 changed_faults.push(fault);
             }
         }
-        for fault in &mut changed_faults {
-            fault.timing.min_window_slot = fault.find_min_window_slot(&removed_faults, &self.context);
-        }
+        set_min_window_slots(&mut changed_faults, &removed_faults, slot, &self.context);
         let mut drifts = Vec::from_iter(removed_faults.iter().filter(|fault| fault.kind == FaultKind::ClockDrift));
         for fault in changed_faults.into_iter().filter(|fault| fault.kind == FaultKind::ClockDrift) {
             fault.inherit_clock_offset(&mut drifts, &self.context);

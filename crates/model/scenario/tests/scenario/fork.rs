@@ -195,6 +195,18 @@ fn new_fault_without_slots_starts_at_the_fork() {
         (&[], &["validators='0-1',offset='50%'"], &[(41, 122)]),
         (&[short], &["validators='0-2',duration='3s'"], &[(2, 7), (40, 45)]),
         (&[short], &[short, short], &[(2, 7), (40, 45)]),
+        // The fault of validator 5 is in progress, and the new one has its ordinal.
+        (&["validators='5'"], &[short, "validators='5'"], &[(40, 45)]),
+        (&["validators='5'"], &[short], &[(40, 45)]),
+        (&["validators='5'"], &["validators='0-1',duration='36s'", "validators='5',duration='60s'"], &[(40, 100)]),
+        // The fault in progress gets another ordinal.
+        (
+            &["validators='5',duration='3s'", "validators='0-1',duration='60s'"],
+            &["validators='0-1',duration='36s'"],
+            &[(2, 62)],
+        ),
+        (&[short, "validators='0-1',duration='60s'"], &["validators='0-1',duration='36s'"], &[(2, 62)]),
+        (&["validators='0-1'"], &[short], &[(2, 40)]),
         // These do not start again: an unchanged fault, one with other draws, one in progress, and one with `slots`.
         (&[short], &[short], &[(2, 7)]),
         (&["validators='5-6'", short], &[short], &[(2, 7)]),
@@ -235,6 +247,10 @@ fn lists_a_new_fault_that_ends_before_the_fork() {
         let assignment = format_offset_faults(&[&format!("validators='0-1',{keys}")]);
         assert_eq!(count_ended_faults(20, &assignment), usize::from(is_listed), "{keys}");
     }
+    let source_with_fault = parse_text(TEXT, &[&format_offset_faults(&["validators='5',slots='5-30'"])]).unwrap();
+    let assignment = format_offset_faults(&["validators='0-1',slots='5-19'", "validators='5',slots='5-30'"]);
+    let fork = fork_scenario(&source_with_fault, 20, &[&assignment]).unwrap();
+    assert_eq!(fork.get_fault_schedule().list_ended_new_faults(Slot(20)).len(), 1);
     // A fork can end a fault of its source, or keep one that has ended.
     for (slot, assignment) in [(20, "faults.1.slots=10-19"), (20, "faults.1.duration=1s"), (50, "prover.cost=1s")] {
         assert_eq!(count_ended_faults(slot, assignment), 0, "{assignment}");
