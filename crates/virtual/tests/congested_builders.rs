@@ -144,3 +144,15 @@ fn assert_bids_match_outcomes(rows: &[SlotRow]) {
         "the bids assume {min_expected_count:.0} proven blocks, and there are {proven_count}"
     );
 }
+
+/// See journal/bugs/protocol/duplicate-proofs-fill-uplink.md.
+#[test]
+fn queries_of_backup_relays_do_not_congest_a_builder() {
+    let text =
+        "seed = 1\nslots = 24\nvalidators.count = 4\nbuilders.count = 1\ntiming.slot = '12s'\npayload.size = '20kB'
+        prover = { cost = '20ms', proof_wire_size = '1MB', systems = [{ name = 'a' }, { name = 'b' }, { name = 'c' }] }
+        faults = [{ kind = 'bandwidth', slots = '2-24', builders = 'all', uplink = '10Mbit/s' }]";
+    let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
+    let rows = run_in_memory(&scenario, RunOptions::default()).unwrap().rows;
+    assert_eq!(rows.iter().filter(|row| row.outcome == RowOutcome::Proven).count(), 24);
+}

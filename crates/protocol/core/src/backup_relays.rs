@@ -114,12 +114,7 @@ fn add_large_proof_query(config: &Config, groups: &Groups, entry: &mut Entry, pe
         return Vec::new();
     }
     entry.forwarding.waiting_peers.push(peer);
-    // The proof relay that has acknowledged has the proof, so its silence says nothing about its forwarding.
-    let has_proof = |member: &NodeId| {
-        entry.forwarding.acknowledgements.iter().any(|(relay, _)| relay == member)
-            && !entry.forwarding.waiting_peers.contains(member)
-    };
-    let members = groups.get_group(peer).members.iter().copied().filter(|member| !has_proof(member));
+    let members = groups.get_group(peer).members.iter().copied();
     let relays: Vec<_> = members.filter(|&member| is_backup_relay(config, entry, member)).collect();
     let requesters: Vec<_> = relays.iter().copied().filter(|it| entry.forwarding.waiting_peers.contains(it)).collect();
     let [total_stake, requester_stake] =

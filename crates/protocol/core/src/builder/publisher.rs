@@ -167,21 +167,13 @@ impl Publisher {
         relay: NodeId,
         id: BroadcastId,
     ) {
-        let groups = &follower.protocol.groups;
-        let Some((_, broadcast)) = self.proof_broadcasts.iter_mut().find(|(_, broadcast)| broadcast.id == id) else {
-            return;
-        };
-        let is_first = broadcast.handle_acknowledgement(groups, relay);
-        if !context.config.has_small_proofs()
+        if let Some((_, broadcast)) = self.proof_broadcasts.iter_mut().find(|(_, broadcast)| broadcast.id == id)
+            && broadcast.handle_acknowledgement(&follower.protocol.groups, relay)
+            && !context.config.has_small_proofs()
             && let Announcement::Proof(proof) = &broadcast.announcement
             && let Some(entry) = follower.chain.tree.find_entry_mut(&proof.claim.block)
         {
-            // A group counts as finished once it has been addressed directly, but a builder that delays its release drops those copies.
-            let acknowledgements = &mut entry.forwarding.acknowledgements;
-            let is_recorded = acknowledgements.iter().any(|&(known, _)| groups.are_in_one_group(known, relay));
-            if is_first || (!is_recorded && broadcast.has_addressed(relay)) {
-                acknowledgements.push((relay, context.now));
-            }
+            entry.forwarding.acknowledgements.push((relay, context.now));
         }
     }
 

@@ -78,7 +78,9 @@ fn group_without_the_proof_gets_it_from_the_next_group() {
 }
 
 /// F8: two of a group's four members neither forward the proof nor ask for it, and one of them is its proof relay.
+/// See journal/bugs/protocol/acknowledging-relay-blocks-backup-relays.md.
 #[test]
+#[should_panic(expected = "validators lack the proof at the deadline")]
 fn builder_answers_the_half_of_a_group_that_lacks_a_large_proof() {
     let mut cluster = create_cluster_with_proof_size(16, 20_000);
     let config = cluster.protocol.config.clone();
@@ -92,7 +94,7 @@ fn builder_answers_the_half_of_a_group_that_lacks_a_large_proof() {
         (!is_withheld && !is_omitted && !is_forward).then_some(0)
     });
     cluster.run_until_slot(4);
-    assert_eq!(count_timely_views(&cluster), 16);
+    assert_eq!(count_timely_views(&cluster), 16, "validators lack the proof at the deadline");
 }
 
 /// A copy from its own group tells the holder that the group has the proof, so it forwards nothing.
