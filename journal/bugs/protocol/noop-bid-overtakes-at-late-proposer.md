@@ -9,6 +9,7 @@ if every bidder has bid `proven`. All 40 builders did, but at the start of the s
 half of the validators were `timely`, which A2 does not require.
 
 **Fix.** With `timely` evidence, a proposer that has received the payload at any time waits until A4's first timeout, as [a `timely` one does](late-noop-bid-overtakes-proven-bid.md).
+It does so [only while another builder's `proven` bid is outstanding](useless-wait-empties-slots.md).
 
 **Tests.** `proposer_with_a_late_payload_waits_for_the_proven_bids` and the case `noop-bid-overtakes-at-late-proposer`. Both fail without the fix.
 

@@ -1,7 +1,8 @@
 //! A4: how long into its slot a proposer waits for a better bid or for evidence.
 
 use super::data::{
-    can_quorum_have_proof, can_quorum_have_shards, has_half_timely_observers, is_conclusive_with_own_view,
+    can_quorum_have_proof, can_quorum_have_shards, has_every_bidder_payload, has_half_timely_observers,
+    is_conclusive_with_own_view, is_half_timely,
 };
 use super::{fallback::can_fall_back, ranking::Support};
 use crate::proposer::ParentStatus;
@@ -38,10 +39,13 @@ pub fn get_waiting_time(parent: &ParentStatus, support: Support) -> Nanos {
 
 /// Returns whether `proven` lacks only a bid, or the proposer's rebuild, to outrank `late` evidence.
 fn lacks_only_shard_source(parent: &ParentStatus) -> bool {
-    // Even a late arrival suffices once every bidder has bid `proven`, and a `noop` bid can overtake its `proven` one.
+    // A slow hop can keep the proposer's own arrival from being early, and a `noop` bid can overtake its `proven` one.
     let is_timely = parent.own_view == View::Timely;
+    // Any arrival suffices once every bidder has bid `proven`. No bid of the parent's builder counts towards that.
+    let can_arrival_suffice =
+        parent.arrivals.payload.is_some() && (is_half_timely(parent) || !has_every_bidder_payload(parent));
     parent.has_timely_evidence
-        && (is_timely || parent.arrivals.payload.is_some() || is_conclusive_with_own_view(parent))
+        && (is_timely || can_arrival_suffice || parent.is_payload_early() || is_conclusive_with_own_view(parent))
         && can_quorum_have_proof(parent)
 }
 
