@@ -70,7 +70,8 @@ impl ClockSteps {
 
     /// Returns the injected offset of the clock of `node` at the true time `time`.
     pub fn get_offset(&self, node: NodeId, time: ProtocolTime) -> Nanos {
-        self.steps.get(&node).into_iter().flatten().rfind(|step| step.time <= time).map_or(0, |step| step.new_offset)
+        let Some(steps) = self.steps.get(&node) else { return 0 };
+        steps.partition_point(|step| step.time <= time).checked_sub(1).map_or(0, |index| steps[index].new_offset)
     }
 
     /// Yields each validator that a slow clock kept from sampling during a part of the time from the start of `slot` to its
@@ -82,19 +83,13 @@ impl ClockSteps {
         released_at: Option<ProtocolTime>,
     ) -> impl Iterator<Item = (NodeId, Nanos)> {
         let (slot_start, deadline) = (config.get_slot_start(slot), config.timing.observation_deadline);
-        let get_reading = move |time: ProtocolTime| (time - slot_start).clamp(0, deadline);
         let get_skipped_time = move |node, steps: &VecDeque<ClockStep>| {
             // A validator ignores a shard that is more than a slot ahead of its clock, and requests it only at its deadline.
             let min_reading = released_at.map(|time| self.find_min_reading(node, time, config.get_delay_bound()));
             if min_reading.is_some_and(|reading| reading < slot_start - config.timing.slot_duration) {
                 return deadline;
             }
-            // A step skips no reading that the clock showed before it was set back.
-            let skipped_times = steps.iter().scan(0, |max_reading, step| {
-                *max_reading = get_reading(step.time + step.old_offset).max(*max_reading);
-                Some((get_reading(step.time + step.new_offset.min(0)) - *max_reading).max(0))
-            });
-            skipped_times.sum()
+            sum_skipped_time(steps.iter(), slot_start, deadline)
         };
         let times = self.steps.iter().map(move |(&node, steps)| (node, get_skipped_time(node, steps)));
         times.filter(|&(node, time)| time > 0 && config.is_validator(node))
@@ -102,9 +97,10 @@ impl ClockSteps {
 
     /// Returns the lowest reading of the clock of `node` during the `duration` after the true time `start`.
     fn find_min_reading(&self, node: NodeId, start: ProtocolTime, duration: Nanos) -> ProtocolTime {
-        let steps = self.steps.get(&node).into_iter().flatten();
+        let Some(steps) = self.steps.get(&node) else { return start };
+        let later_steps = steps.range(steps.partition_point(|step| step.time < start)..);
         let readings =
-            steps.filter(|step| (start..start + duration).contains(&step.time)).map(|step| step.time + step.new_offset);
+            later_steps.take_while(|step| step.time < start + duration).map(|step| step.time + step.new_offset);
         readings.fold(start + self.get_offset(node, start), ProtocolTime::min)
     }
 
@@ -127,9 +123,31 @@ impl ClockSteps {
     }
 }
 
+/// Returns how much of the `duration` after the reading `start` a slow clock skipped. Reads `steps` only until the clock
+/// has shown the end of that interval, because a stall keeps the steps of all later slots.
+fn sum_skipped_time<'a>(steps: impl Iterator<Item = &'a ClockStep>, start: ProtocolTime, duration: Nanos) -> Nanos {
+    let get_reading = |time: ProtocolTime| (time - start).clamp(0, duration);
+    // A step skips no reading that the clock showed before it was set back.
+    let skipped_times = steps.scan(0, |max_reading, step| {
+        *max_reading = get_reading(step.time + step.old_offset).max(*max_reading);
+        (*max_reading < duration).then(|| (get_reading(step.time + step.new_offset.min(0)) - *max_reading).max(0))
+    });
+    skipped_times.sum()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn skipped_time_reads_no_steps_of_later_slots() {
+        let origin = Config::new_uniform(4, 1).get_slot_start(Slot(1));
+        let create_step = |index: Nanos| ClockStep { time: origin + (100 * index + 10), old_offset: -5, new_offset: 0 };
+        let steps: Vec<_> = (0..1000).map(create_step).collect();
+        let mut unread_steps = steps.iter();
+        assert_eq!(sum_skipped_time(&mut unread_steps, origin + 200, 75), 5);
+        assert_eq!(unread_steps.len(), 996);
+    }
 
     #[test]
     fn steps_are_kept_until_the_rows_of_their_slots_are_final() {
