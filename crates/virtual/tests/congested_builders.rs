@@ -156,3 +156,25 @@ fn queries_of_backup_relays_do_not_congest_a_builder() {
     let rows = run_in_memory(&scenario, RunOptions::default()).unwrap().rows;
     assert_eq!(rows.iter().filter(|row| row.outcome == RowOutcome::Proven).count(), 24);
 }
+
+/// See journal/bugs/gossip-and-links/tfinal-halved-repair-budget-loses-slots.md.
+#[test]
+#[should_panic(expected = "repairs are late")]
+fn repair_budget_covers_the_lost_chunks_of_a_slow_builder() {
+    let count_seed_noops = |seed| {
+        let text = format!(
+            "seed = {seed}\nslots = 20\nextra_slots = 3\nvalidators.count = 25\npayload.size = '1MB'
+            builders = {{ count = 2, win_shares = [1.0] }}\nprover = {{ cost = '25%', proof_wire_size = '1MB' }}
+            economics.proving_budget = {{ mean = '100%', deviation = '0%' }}
+            network.classes = [
+                {{ name = 'home', share = '70%', uplink = '50Mbit/s', downlink = '100Mbit/s' }},
+                {{ name = 'hosted', share = '30%', uplink = '1Gbit/s', downlink = '1Gbit/s' }},
+                {{ name = 'builder', share = '0%', uplink = '10Mbit/s', downlink = '1Gbit/s' }},
+            ]
+            network.overrides = [{{ builders = 'all', class = 'builder' }}]\nfaults = [{{ kind = 'loss', amount = '1%' }}]"
+        );
+        let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
+        count_noops(&run_in_memory(&scenario, RunOptions::default()).unwrap().rows)
+    };
+    assert_eq!([4, 7].map(count_seed_noops), [0, 0], "repairs are late");
+}

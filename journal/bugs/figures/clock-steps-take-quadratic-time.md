@@ -8,6 +8,6 @@
 
 **Fix.** The sum of a clock's skipped time ends once the clock has shown the slot's deadline, and look-ups by time are binary searches. The two runs take 2.7 s and 12.6 s in a development build.
 
-**Test.** `skipped_time_reads_no_steps_of_later_slots` counts the steps that the sum reads.
+**Test.** `skipped_time_reads_no_steps_of_later_slots` counts the steps that the sum reads, and fails without the early end.
 
 **Cost.** None. The rows of such a run of 4,000 slots are unchanged.

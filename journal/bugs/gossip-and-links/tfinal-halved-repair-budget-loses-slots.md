@@ -9,4 +9,6 @@ The gap vanishes at 12 Mbit/s. In 143 random scenarios, the two budgets proved 1
 
 **Cause.** Half a `relay_timeout` leaves such a builder too little time for the repairs of lost chunks. The whole budget delays the proofs of builders whose uplink has no slack.
 
-**Test.** None. `repairs_leave_time_for_a_proof_without_slack` is the expected failure of the opposite case.
+**Test.** `repair_budget_covers_the_lost_chunks_of_a_slow_builder` is expected to fail. Each of its two seeds proves 19 of 20 slots, and all 20 with the whole budget.
+The exact scenario of the symptom was not kept. In about 1,650 similar runs of 20 slots, the whole budget gained at most two slots.
+`repairs_leave_time_for_a_proof_without_slack` is the expected failure of the opposite case.
