@@ -5,6 +5,9 @@ use slotsim_types::Slot;
 use super::entry::FaultEntry;
 use crate::FaultContext;
 
+/// Returns whether its first fault replaces its second.
+type ReplacementCriterion<'a> = &'a dyn Fn(&FaultEntry, &FaultEntry) -> bool;
+
 /// Sets the `min_window_slot` of each of `changed_faults` without `slots`. It is `fork_slot`, unless the fault replaces one of
 /// `removed_faults` that has the same settings or is in progress. Each of those is replaced at most once.
 pub(super) fn set_min_window_slots(
@@ -23,7 +26,7 @@ pub(super) fn set_min_window_slots(
         !timing.has_ended_before(fork_slot)
     };
     // The strongest evidence is first. A seed depends on the order of the faults, so it is the weakest.
-    let criteria: [&dyn Fn(&FaultEntry, &FaultEntry) -> bool; 4] = [
+    let criteria: [ReplacementCriterion; 4] = [
         &|fault, earlier| fault.settings == earlier.settings,
         &|fault, earlier| fault.is_version_of(earlier) && is_in_progress(earlier),
         &|fault, earlier| fault.is_version_of(earlier),
