@@ -1,9 +1,10 @@
 //! Live runs under `protocol.custody_retention_slots`.
 
 use std::fs;
+use std::process::Output;
 
 use nix::sys::signal::Signal;
-use slotsim_results::RowOutcome;
+use slotsim_results::{PromiseStatus, RowOutcome, SlotRow};
 
 use crate::changed_files::rewrite_sealed_manifest;
 use crate::cluster::{Process, Workspace, assert_output, reserve_cores, wait_until};
@@ -68,6 +69,24 @@ fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_sta
     assert!(rows[32..].iter().any(|row| row.outcome == RowOutcome::Proven));
 }
 
+/// Asserts that the run is complete, and that the skipped retrievals are the only finding. Returns its rows.
+#[track_caller]
+fn assert_only_retrievals_are_missing(workspace: &Workspace, output: &Output) -> Vec<SlotRow> {
+    let message = "no payload was retrieved from this slot on";
+    assert_output(output, 3, message);
+    let summary = workspace.open_run().read_summary().unwrap();
+    assert!(summary.complete && summary.schedule_mismatch_count == 0, "{summary}");
+    // The checker adds this finding last, so any other missing data would come first.
+    let availability = &summary.promises.availability;
+    assert_eq!(availability.status, PromiseStatus::Incomplete, "{summary}");
+    assert!(availability.first_missing_data.as_ref().unwrap().message.contains(message), "{summary}");
+    assert_eq!(summary.promises.iter().filter(|(_, it)| it.status != PromiseStatus::Holds).count(), 1, "{summary}");
+    let rows = workspace.open_run().read_rows().unwrap();
+    assert!(rows.iter().map(|row| row.slot).eq(1..=summary.slot_count), "{summary}");
+    assert!(rows.iter().any(|row| row.outcome == RowOutcome::Proven), "{summary}");
+    rows
+}
+
 #[test]
 #[ignore = "needs eight cores for the wall clock"]
 fn checker_that_lags_beyond_the_retention_and_a_disk_loss_audits_every_payload_on_the_wall_clock() {
@@ -79,23 +98,29 @@ fn checker_that_lags_beyond_the_retention_and_a_disk_loss_audits_every_payload_o
     run.send_signal(Signal::SIGSTOP);
     workspace.wait_for_saved_slot(6, 46);
     run.send_signal(Signal::SIGCONT);
-    let rows = workspace.assert_promises_hold(&run.wait_for_output());
+    let output = run.wait_for_output();
+    let promises = workspace.open_run().read_summary().unwrap().promises;
+    // The speed of the machine decides whether the check catches up in time to retrieve a retained payload.
+    let rows = if promises.availability.status == PromiseStatus::Holds {
+        assert!(promises.availability.examined.contains_key("client_retrievals"));
+        workspace.assert_promises_hold(&output)
+    } else {
+        assert_only_retrievals_are_missing(&workspace, &output)
+    };
     let proven_count = rows.iter().filter(|row| row.outcome == RowOutcome::Proven).count() as u64;
-    assert!(
-        workspace.open_run().read_summary().unwrap().promises.validity.examined["executed_payloads"] >= proven_count
-    );
+    assert!(promises.validity.examined["executed_payloads"] >= proven_count);
 }
 
 #[test]
 #[ignore = "needs eight cores for the wall clock"]
-fn checker_that_lags_until_the_nodes_have_stopped_leaves_no_retrieval_pending_on_the_wall_clock() {
+fn checker_that_lags_until_the_nodes_have_stopped_leaves_availability_incomplete_on_the_wall_clock() {
     let (_lock, workspace) = (reserve_cores(), Workspace::new(20, "protocol.custody_retention_slots = 8"));
     let run = spawn_run(&workspace, "--clock wall");
     workspace.wait_for_saved_slot(6, 2);
     run.send_signal(Signal::SIGSTOP);
     wait_until("the nodes stop", || (0..9).all(|index| workspace.fetch_json(index, "/v1/status").is_none()));
     run.send_signal(Signal::SIGCONT);
-    workspace.assert_promises_hold(&run.wait_for_output());
+    assert_only_retrievals_are_missing(&workspace, &run.wait_for_output());
 }
 
 #[test]

@@ -13,4 +13,5 @@ that had stopped. Those retrievals ended after the last slot, and stayed pending
 **Test.** `checker_that_lags_until_the_nodes_have_stopped_leaves_no_retrieval_pending_on_the_wall_clock` failed in 2 of 3 runs without the fix. The third ended so early that its signal probably came after the last request.
 
 **Cost.** Slots that are checked that late get no retrieval, like those that `resume` checks after the end of a run. Their audits of the disks are unchanged.
+That first let availability [hold without any retrieval](tapi-wall-lagging-checker-passes-without-retrievals.md), whose fix replaced the test above.
 A coordinator that stalls during a request until the nodes stop still leaves availability incomplete, because that request has no answer.

@@ -60,7 +60,7 @@ impl AvailabilityChecker {
     pub(crate) fn add_payload_audit(&mut self, run: &RunHistory, audit: &PayloadAudit) {
         self.audited_slot = self.audited_slot.max(audit.slot);
         self.late_audits.postpone_late_audit(run, audit);
-        self.retrievals.count_requestable_payload(run);
+        self.retrievals.count_saved_payload(run, audit.slot);
         if audit.slot > run.chain.final_slot {
             self.audits.insert(audit.slot, audit.clone());
         }
@@ -137,6 +137,9 @@ impl AvailabilityChecker {
             }
             if report.clock.is_some() {
                 self.retrievals.check_client_answers(&mut self.result);
+            }
+            if report.clock.as_deref() == Some("wall") {
+                self.retrievals.check_unsampled_payloads(&mut self.result);
             }
         }
     }

@@ -245,6 +245,32 @@ fn live_run_in_which_no_node_answers_a_retrieval_leaves_availability_incomplete(
 }
 
 #[test]
+fn check_that_lags_until_the_end_leaves_availability_incomplete_on_the_wall_clock() {
+    use PromiseStatus::*;
+    for (clock, answer_slot, first_late_slot, expected) in [
+        ("wall", None, 1, Incomplete),
+        ("wall", None, 38, Incomplete),
+        ("wall", Some(5), 10, Incomplete),
+        ("wall", Some(5), 35, Holds),
+        ("wall", Some(38), 1, Holds),
+        ("paced", None, 1, Holds),
+    ] {
+        let mut run = Run::with_scenario(10, &"p".repeat(40), "", |_, _| {});
+        if let Some(requested_at) = answer_slot.map(|slot| get_time(slot, 0)) {
+            let (node, result) = (NodeId(0), RetrievalResult::Correct);
+            run.add_measurement(requested_at, 0, Measurement::Retrieval { node, slot: Slot(2), result, requested_at });
+        }
+        let mut recorder = Recorder::new_in_memory(run.options.clone());
+        run.feed(&mut recorder, 1, first_late_slot);
+        run.disks.time = Some(get_time(100, 0));
+        run.feed(&mut recorder, 1, u64::from(u32::MAX));
+        let report = EngineReport { is_complete: true, clock: Some(clock.into()), ..Default::default() };
+        let promise = recorder.finish_with_rows([], &mut run.disks, report).unwrap().0.promises.availability;
+        assert_eq!(promise.status, expected, "{clock}, {answer_slot:?}, {first_late_slot}: {promise:?}");
+    }
+}
+
+#[test]
 fn live_run_whose_payloads_expire_during_a_request_needs_no_answer() {
     assert_eq!(check_live_availability("protocol.custody_retention_slots = 2", &[]).status, PromiseStatus::Holds);
 }
