@@ -15,4 +15,4 @@ A first version gave the old list for 0.2 s after the cut, between the coordinat
 
 **Cost.** Under `wall` on several hosts, `/v1/generations` answers 503 while the coordinator is down, or lags so far that it asks for no events.
 
-**Not covered.** The old list returns if the coordinator asks a host for events for 3 s without fencing it. A generation in each such request would exclude that.
+**Later.** The old list returned if the coordinator asked a host for events without fencing it, as [on a stalled disk](tapi-wall-stalled-disk-lists-old-generations.md).

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use slotsim_channel::{Mesh, serve_host_requests};
 use slotsim_checkpoint::PartStore;
+use slotsim_clock::ClockTable;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::Layout;
@@ -63,6 +64,10 @@ pub struct DataService {
     /// Where a damaged log has last caused a replay.
     failed_cursor: Mutex<Option<EventCursor>>,
     events_requested_at: Mutex<Instant>,
+    /// Set on the wall clock. It has the latest generation for which the agent has fenced its nodes.
+    wall_table: OnceLock<Arc<ClockTable>>,
+    /// The last request for events that named no later generation than that.
+    wall_lease_renewed_at: Mutex<Instant>,
 }
 
 /// The position of the one reader of events, and its latest batch in case that response was lost.
@@ -95,6 +100,8 @@ impl DataService {
             reader: Mutex::new(None),
             failed_cursor: Mutex::new(None),
             events_requested_at: Mutex::new(Instant::now()),
+            wall_table: OnceLock::new(),
+            wall_lease_renewed_at: Mutex::new(Instant::now()),
             supervisor: OnceLock::new(),
             read_store_versions: OnceLock::new(),
             host_index,
@@ -123,6 +130,14 @@ impl DataService {
     /// Returns when a coordinator last asked for events, or else when the service started.
     pub fn get_last_request_time(&self) -> Instant {
         *self.events_requested_at.lock()
+    }
+
+    pub fn set_wall_table(&self, table: Arc<ClockTable>) {
+        self.wall_table.get_or_init(|| table);
+    }
+
+    pub fn get_wall_lease_renewal_time(&self) -> Instant {
+        *self.wall_lease_renewed_at.lock()
     }
 
     pub fn set_supervisor(&self, supervisor: SupervisorHandle) {
@@ -186,8 +201,8 @@ impl DataService {
             Request::Supervisor(request) => {
                 Ok(borsh::to_vec(&self.supervisor.get().context("the host is starting")?.answer_request(&request)?)?)
             }
-            Request::Events { coordinator_id, from, checker_limit } => {
-                Ok(borsh::to_vec(&self.serve_events(coordinator_id, from, checker_limit)?)?)
+            Request::Events { coordinator_id, from, checker_limit, generation_number } => {
+                Ok(borsh::to_vec(&self.serve_events(coordinator_id, from, checker_limit, generation_number)?)?)
             }
             Request::HeldSlots { part, nodes } => {
                 Ok(borsh::to_vec(&HostPart::read(&self.parts, part)?.list_held_slots(&self.config, &nodes)?)?)
@@ -235,9 +250,14 @@ impl DataService {
         coordinator_id: ProcessId,
         from: EventCursor,
         checker_limit: ProtocolTime,
+        generation_number: u64,
     ) -> Result<EventBatch> {
         if self.plan.lock().accepts_coordinator(coordinator_id) {
             *self.events_requested_at.lock() = Instant::now();
+            // The coordinator also asks a host that it has left out, such as one whose disk has stalled.
+            if self.wall_table.get().is_some_and(|table| table.get_latest_generation() >= generation_number) {
+                *self.wall_lease_renewed_at.lock() = Instant::now();
+            }
             if self.is_admitted() {
                 self.wait_for_slot_end(from.time, checker_limit);
                 if self.report.lock().state.replay_time.is_none() {
@@ -408,6 +428,8 @@ mod tests {
             reader: Mutex::new(None),
             failed_cursor: Mutex::new(None),
             events_requested_at: Mutex::new(Instant::now()),
+            wall_table: OnceLock::new(),
+            wall_lease_renewed_at: Mutex::new(Instant::now()),
         }
     }
 
@@ -456,6 +478,22 @@ mod tests {
         service.plan.lock().joined_hosts.clone_from(&expected);
         let response = service.answer_join(JoinRequest { build: String::new(), host: None, origin: None });
         assert_eq!(response.unwrap().unwrap().0, expected);
+    }
+
+    #[test]
+    fn request_of_a_generation_that_the_host_lacks_does_not_renew_the_wall_lease() {
+        let root = tempfile::tempdir().unwrap();
+        let (service, table) = (create_service(&root), Arc::new(ClockTable::create().unwrap()));
+        table.raise_latest_generation(2);
+        service.set_wall_table(table);
+        let from = EventCursor { reader_id: [0; 8], batch_index: 0, time: ProtocolTime::ZERO };
+        for (generation_number, expected) in [(2, true), (3, false)] {
+            let previous_time = Instant::now() - Duration::from_secs(1);
+            *service.wall_lease_renewed_at.lock() = previous_time;
+            let request = Request::Events { coordinator_id: 0, from, checker_limit: from.time, generation_number };
+            service.handle_request(request).unwrap();
+            assert_eq!(service.get_wall_lease_renewal_time() > previous_time, expected, "{generation_number}");
+        }
     }
 
     #[test]

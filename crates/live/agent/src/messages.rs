@@ -34,6 +34,8 @@ pub enum Request {
         coordinator_id: ProcessId,
         from: EventCursor,
         checker_limit: ProtocolTime,
+        /// Of the latest generation that the coordinator has begun to seal.
+        generation_number: u64,
     },
     /// Returns an `Option<ChainSegment>`, as it was before the disk faults from `time` on.
     Chain {

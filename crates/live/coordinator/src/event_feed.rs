@@ -74,9 +74,18 @@ impl EventFeed {
         let (config, start_time) = (recorder.get_options().config.clone(), recorder.get_watermark());
         let source: Box<dyn EventSource + Send> = match cluster_client {
             Some(client) => {
-                let gate = gate.clone();
+                let (gate, observed_gate) = (gate.clone(), gate.clone());
+                let get_generation_number =
+                    move || observed_gate.supervisor.get().map_or(0, |it| it.get_sealed_generation_number());
                 let notify_supervisor = move |input| _ = gate.supervisor.get().map(|it| it.send_input(input));
-                Box::new(RemoteEvents::start(client.clone(), &plan.layout, &config, start_time, notify_supervisor)?)
+                Box::new(RemoteEvents::start(
+                    client.clone(),
+                    &plan.layout,
+                    &config,
+                    start_time,
+                    notify_supervisor,
+                    get_generation_number,
+                )?)
             }
             None => Box::new(LocalEvents { plan: plan.clone(), config, start_time, tail: None }),
         };

@@ -141,6 +141,11 @@ impl SupervisorHandle {
         self.shared.supervisor.lock().validate_store(node, store)
     }
 
+    /// Returns the number of [`Supervisor::get_sealed_generation`].
+    pub fn get_sealed_generation_number(&self) -> u64 {
+        self.shared.supervisor.lock().get_sealed_generation().number
+    }
+
     /// Returns the number of finished syncs of the log's file.
     pub fn get_write_count(&self) -> u64 {
         self.shared.write_count.load(Ordering::Relaxed)

@@ -174,6 +174,11 @@ impl Supervisor {
         self.replica.address
     }
 
+    /// Returns the latest generation for which this process has sealed its log. It may not have started yet.
+    pub fn get_sealed_generation(&self) -> GenerationId {
+        self.replica.generation
+    }
+
     /// Returns the latest versions of stores that this process has learned. The driver saves them now and then.
     pub fn get_recorded_versions(&self) -> &StoreVersions {
         &self.replica.recorded_versions

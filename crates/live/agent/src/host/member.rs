@@ -230,8 +230,7 @@ fn run_host(
         host.parts.clone(),
     )?;
     *has_listened = true;
-    let observed = service.clone();
-    host.start_wall_lease(move || observed.get_last_request_time().elapsed());
+    host.start_wall_lease(service.clone());
 
     if host_index >= cluster.host_addresses.len() && !has_other_run(&layout, genesis, host_index)? {
         let report = read_position_report(&layout.get_host_directory(host_index), config.get_node_count(), host_index)?;

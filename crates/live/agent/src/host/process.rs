@@ -35,6 +35,7 @@ use super::read_barrier::ReadBarrier;
 use super::reporter::Reporter;
 use super::stores::HostedStores;
 use super::working_directory::WorkingDirectory;
+use crate::data_service::DataService;
 use crate::messages::HostReport;
 use crate::part_transfer::compute_identity;
 use crate::requests::create_transport;
@@ -128,8 +129,10 @@ impl HostProcess {
     }
 
     /// Does nothing on the protocol clock, whose lease the data service renews.
-    pub fn start_wall_lease(&self, get_request_silence: impl Fn() -> Duration + Send + 'static) {
+    pub fn start_wall_lease(&self, service: Arc<DataService>) {
         if let Some(mesh) = self.heartbeat_mesh.clone() {
+            service.set_wall_table(self.table.clone());
+            let get_request_silence = move || service.get_wall_lease_renewal_time().elapsed();
             let (config, plan, table) = (self.genesis.config.clone(), self.plan.clone(), self.table.clone());
             crate::lease::start_wall_lease_renewal(get_request_silence, mesh, config, self.index, plan, table);
         }

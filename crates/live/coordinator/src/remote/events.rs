@@ -173,6 +173,7 @@ impl RemoteEvents {
         config: &Config,
         watermark: ProtocolTime,
         notify_supervisor: impl Fn(Input) + Clone + Send + 'static,
+        get_generation_number: impl Fn() -> u64 + Clone + Send + 'static,
     ) -> Result<RemoteEvents> {
         let buffers = create_buffers(&cluster_client.get_plan(), layout, config, watermark)?;
         let buffers = Arc::new(RwLock::new(Vec::from_iter(buffers.into_iter().map(|it| Arc::new(Mutex::new(it))))));
@@ -183,6 +184,7 @@ impl RemoteEvents {
                 host_index,
                 &get_or_add_buffer(&shared_buffers, host_index, watermark),
                 &notify_supervisor,
+                &get_generation_number,
             )
         });
         Ok(RemoteEvents {
@@ -220,6 +222,7 @@ fn gather_events(
     host_index: usize,
     buffer: &Mutex<HostBuffer>,
     notify_supervisor: &impl Fn(Input),
+    get_generation_number: &impl Fn() -> u64,
 ) {
     let mut client = cluster_client.cluster.create_client(host_index);
     let max_entry_count = MAX_BUFFERED_ENTRY_COUNT / cluster_client.get_host_count();
@@ -236,7 +239,8 @@ fn gather_events(
         };
         let (checker_limit, plan) = (cluster_client.get_checker_limit(), cluster_client.get_plan());
         let cursor = buffer.lock().cursor;
-        let request = Request::Events { coordinator_id: plan.coordinator_id, from: cursor, checker_limit };
+        let (coordinator_id, generation_number) = (plan.coordinator_id, get_generation_number());
+        let request = Request::Events { coordinator_id, from: cursor, checker_limit, generation_number };
         let request_batch = |()| client.send_request::<EventBatch>(&request);
         let (mut is_behind, requested_at) = (false, Instant::now());
         let response = response.and_then(|is_needed| is_needed.map(request_batch).transpose());
@@ -392,7 +396,7 @@ mod tests {
         let (sender, inputs) = mpsc::channel();
         let notify_supervisor = move |input| _ = sender.send(input);
         let events =
-            RemoteEvents::start(client.clone(), &layout, &config, ProtocolTime::ZERO, notify_supervisor).unwrap();
+            RemoteEvents::start(client.clone(), &layout, &config, ProtocolTime::ZERO, notify_supervisor, || 0).unwrap();
         while events.buffers.read()[0].lock().cursor.batch_index == 0 {
             sleep(POLL_INTERVAL);
         }
