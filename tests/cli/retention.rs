@@ -69,17 +69,18 @@ fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_sta
     assert!(rows[32..].iter().any(|row| row.outcome == RowOutcome::Proven));
 }
 
-/// Asserts that the run is complete, and that the skipped retrievals are the only finding. Returns its rows.
+/// Asserts that the run is complete, and that skipped or unanswered retrievals are the only finding. Returns its rows.
 #[track_caller]
 fn assert_only_retrievals_are_missing(workspace: &Workspace, output: &Output) -> Vec<SlotRow> {
-    let message = "no payload was retrieved from this slot on";
-    assert_output(output, 3, message);
     let summary = workspace.open_run().read_summary().unwrap();
     assert!(summary.complete && summary.schedule_mismatch_count == 0, "{summary}");
-    // The checker adds this finding last, so any other missing data would come first.
+    // The checker adds these findings last, so any other missing data would come first.
     let availability = &summary.promises.availability;
     assert_eq!(availability.status, PromiseStatus::Incomplete, "{summary}");
-    assert!(availability.first_missing_data.as_ref().unwrap().message.contains(message), "{summary}");
+    let message = &availability.first_missing_data.as_ref().unwrap().message;
+    // A signal during a request leaves that one without an answer.
+    assert!(message.starts_with("no payload was retrieved") || message.ends_with("answered a retrieval"), "{summary}");
+    assert_output(output, 3, message);
     assert_eq!(summary.promises.iter().filter(|(_, it)| it.status != PromiseStatus::Holds).count(), 1, "{summary}");
     let rows = workspace.open_run().read_rows().unwrap();
     assert!(rows.iter().map(|row| row.slot).eq(1..=summary.slot_count), "{summary}");
@@ -114,7 +115,7 @@ fn checker_that_lags_beyond_the_retention_and_a_disk_loss_audits_every_payload_o
 #[test]
 #[ignore = "needs eight cores for the wall clock"]
 fn checker_that_lags_until_the_nodes_have_stopped_leaves_availability_incomplete_on_the_wall_clock() {
-    let (_lock, workspace) = (reserve_cores(), Workspace::new(20, "protocol.custody_retention_slots = 8"));
+    let (_lock, workspace) = (reserve_cores(), Workspace::new(40, "protocol.custody_retention_slots = 8"));
     let run = spawn_run(&workspace, "--clock wall");
     workspace.wait_for_saved_slot(6, 2);
     run.send_signal(Signal::SIGSTOP);

@@ -14,6 +14,6 @@ and otherwise at 16. The recording already had these facts, so one rule covers a
 **Tests.** `check_that_lags_until_the_end_leaves_availability_incomplete_on_the_wall_clock` failed without the fix.
 
 **Changed tests.** The two `checker_that_lags_` tests in `tests/cli/retention.rs` required availability to hold without a retrieval, which was the bug. The one that lags until the nodes have stopped now requires
-this finding, and no other. The one that races with that stop requires either that, or all promises and a retrieval. Its assertion about the audits is unchanged.
+this finding or an unanswered retrieval, and no other. It has 40 slots, so that an early retrieval does not change that. The one that races with that stop requires either that, or all promises and a retrieval. Its assertion about the audits is unchanged.
 
 **Cost.** Such runs exit with 3. A gap that a successful retrieval follows is no finding, and neither is a last one of fewer than 16 payloads.
