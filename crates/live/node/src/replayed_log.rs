@@ -68,9 +68,12 @@ impl ReplayedLog {
         self.expected_events.front().map_or(Ok(()), |expected| Err(create_error(expected)))
     }
 
-    /// Replaces the file's entries from the start of the replay on.
+    /// Durably replaces the file's entries from the start of the replay on.
     pub fn write_file(self) -> Result<EventLogWriter, NodeError> {
-        Ok(LogSuffix::read_file(&self.path, self.start_time)?.replace_entries(&self.entries)?)
+        let mut writer = LogSuffix::read_file(&self.path, self.start_time)?.replace_entries(&self.entries)?;
+        writer.request_sync();
+        writer.write_frames()?;
+        Ok(writer)
     }
 }
 

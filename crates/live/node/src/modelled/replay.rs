@@ -118,8 +118,10 @@ impl<'a> ModelDriver<'a> {
             if slotsim_rebuild::is_unrebuilt(&process.arguments.data_directory) {
                 store.skip_full_scrub();
             }
-            store.finish_replay(process.arguments.generation)?;
+            // A restart judges by the store alone whether the node has the replay, so the events must be durable first.
+            store.ensure_verified()?;
             process.log = log.write_file()?;
+            store.finish_replay(process.arguments.generation)?;
             process.publish_log_length();
         }
         self.has_unpublished_state = true;

@@ -11,7 +11,7 @@ use slotsim_clock::ClockTable;
 use slotsim_machine::Storage;
 use slotsim_switch::{FrameReader, FrameWriter, FromNode, Packet, ToNode};
 use slotsim_types::{BlockRef, Config, ProtocolTime, SafetyState, Slot, Write};
-use std::{iter, os::unix::net::UnixStream, sync::Arc, thread, time::Duration};
+use std::{fs, iter, os::unix::net::UnixStream, sync::Arc, thread, time::Duration};
 
 /// A vote is sent only after the flush of its lock. Validator 1 does not sync its event log.
 #[test]
@@ -67,6 +67,47 @@ fn grant_that_a_replay_cancels_gets_a_report() {
     assert!(matches!(&frame, Ok((FromNode::Report(_), packets)) if packets.is_empty()), "{frame:?}");
 }
 
+#[test]
+fn store_gets_a_replay_only_after_the_event_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let (arguments, end_time) = (create_arguments(directory.path(), 1), ProtocolTime::from_nanos(10));
+    let (mut process, store) = create_process(&arguments, &Clock::Protocol(Arc::new(ClockTable::create().unwrap())));
+    let (config, id) = (process.config.clone(), process.id);
+    let (node_socket, _switch_socket) = UnixStream::pair().unwrap();
+    let mut connection = SwitchConnection::new(node_socket.into(), &config);
+    let replay = create_replay(end_time);
+    let mut driver = ModelDriver::start_replay(&mut process, &mut connection, Some(store), replay).unwrap();
+    run_grant(&mut driver, end_time - 1).unwrap();
+
+    fs::remove_file(&arguments.event_log).and_then(|()| fs::create_dir(&arguments.event_log)).unwrap();
+    assert!(driver.finish_replay(2).is_err());
+    let progress = slotsim_store::read_store_progress(&arguments.data_directory, &config, id).unwrap();
+    assert_eq!(progress.generation, None, "the store has the replay, and the event log lacks it");
+}
+
+fn create_replay(end_time: ProtocolTime) -> Replay {
+    Replay {
+        start_time: ProtocolTime::ZERO,
+        end_time,
+        part: None,
+        is_store_lost: false,
+        is_unverified: false,
+        number: 2,
+        generation: (1, 1),
+    }
+}
+
+/// Returns the next time of the last report.
+fn run_grant(driver: &mut ModelDriver, horizon: ProtocolTime) -> Result<ProtocolTime, NodeError> {
+    loop {
+        driver.run_until(horizon, &[])?;
+        let next_time = driver.send_report()?.next_time;
+        if next_time > horizon {
+            return Ok(next_time);
+        }
+    }
+}
+
 /// The hosts let their nodes write once the watermark has reached the end, which needs a report of that time from every node.
 #[test]
 fn node_reports_the_end_of_a_replay_only_after_it_has_repeated_every_event() {
@@ -75,26 +116,9 @@ fn node_reports_the_end_of_a_replay_only_after_it_has_repeated_every_event() {
     let (mut process, store) = create_process(&arguments, &Clock::Protocol(Arc::new(ClockTable::create().unwrap())));
     let (node_socket, _switch_socket) = UnixStream::pair().unwrap();
     let mut connection = SwitchConnection::new(node_socket.into(), &process.config);
-    let create_replay = || Replay {
-        start_time: ProtocolTime::ZERO,
-        end_time,
-        part: None,
-        is_store_lost: false,
-        is_unverified: false,
-        number: 2,
-        generation: (1, 1),
-    };
-    let run_grant = |driver: &mut ModelDriver, horizon| {
-        loop {
-            driver.run_until(horizon, &[])?;
-            let next_time = driver.send_report()?.next_time;
-            if next_time > horizon {
-                break Ok::<_, NodeError>(next_time);
-            }
-        }
-    };
 
-    let mut driver = ModelDriver::start_replay(&mut process, &mut connection, Some(store), create_replay()).unwrap();
+    let mut driver =
+        ModelDriver::start_replay(&mut process, &mut connection, Some(store), create_replay(end_time)).unwrap();
     assert!(run_grant(&mut driver, end_time - 1).unwrap() >= end_time);
     assert!(driver.finish_replay(1).unwrap().is_err(), "the job of a cancelled replay has finished a later one");
     assert!(driver.get_replayed_history(1).is_err());
@@ -107,7 +131,8 @@ fn node_reports_the_end_of_a_replay_only_after_it_has_repeated_every_event() {
     log.append_entry(&LogEntry { time: end_time - 1, item: LogItem::Event(create_view_event(Slot(3))) });
     log.write_frames().unwrap();
 
-    let mut driver = ModelDriver::start_replay(&mut process, &mut connection, Some(store), create_replay()).unwrap();
+    let mut driver =
+        ModelDriver::start_replay(&mut process, &mut connection, Some(store), create_replay(end_time)).unwrap();
     assert_eq!(run_grant(&mut driver, end_time - 2).unwrap(), end_time - 1);
     assert!(matches!(run_grant(&mut driver, end_time - 1), Err(NodeError::ReplayMismatch(_))));
 }
