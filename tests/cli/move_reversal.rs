@@ -10,7 +10,7 @@ use nix::unistd::{Pid, mkfifo};
 use slotsim_node::{EventLogWriter, LogEntry, LogItem, PortReservation};
 use slotsim_types::{Event, ProtocolTime, SECOND, Slot};
 
-use crate::cluster::{Process, Workspace, assert_output, get_text, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, erase_directory, get_text, wait_until};
 use crate::host_membership::{SLOT_COUNT, count_rows, create_options, spawn_joining_host, wait_for_hosts};
 use crate::hosts::{kill_process, spawn_host};
 use crate::resume::read_json;
@@ -151,6 +151,48 @@ fn check_rebuild_after_restart(is_store_deleted: bool, is_journal_kept: bool) {
     assert_loss_counts(&workspace, run, expected_loss_counts);
 }
 
+/// The limit is 2 validators. The first step of the join moves validator 2.
+#[test]
+#[ignore = "needs many processes"]
+fn store_whose_rebuild_was_pending_does_not_count_beside_two_lost_stores() {
+    let (workspace, _ports, run, [_first_host, second_host]) = start_run("");
+    hold_replay(&workspace);
+    let joined_host = spawn_joining_host(&workspace, "out/bundle.json", 4);
+    let marker = workspace.get_path("disks/host-2/nodes/validator-2/data/unrebuilt");
+    wait_until("the moved store is marked", || marker.exists());
+    // The rebuild stays pending, because it cannot remove a directory.
+    fs::remove_file(&marker).and_then(|()| fs::create_dir(&marker)).unwrap();
+    let _fifo = release_replay(&workspace);
+    wait_until("the move has begun", || workspace.read_generation() > 1);
+    let generation = workspace.read_generation();
+    let stamp_path = format!("disks/host-2/nodes/validator-2/data/generation-{generation}.json");
+    wait_until("the store lacks only its rebuild", || read_json(&workspace, &stamp_path)["is_unrepaired"] == false);
+    let row_count = count_rows(&workspace);
+    wait_until("further slots are checked", || count_rows(&workspace) > row_count + 10);
+    assert_eq!(read_json(&workspace, "disks/host-2/hosts/2/state.json")["unrepaired_nodes"], serde_json::json!([2]));
+
+    hold_replay(&workspace);
+    kill(Pid::from_raw(workspace.read_pid(8).unwrap()), Signal::SIGKILL).unwrap();
+    wait_until("the replay has begun", || workspace.read_generation() > generation);
+    run.send_signal(Signal::SIGSTOP);
+    let _fifo = make_replay_differ(&workspace);
+    let state_path = workspace.get_path("disks/host-0/hosts/0/state.json");
+    wait_until("the replay has differed", || fs::read_to_string(&state_path).unwrap().contains("replay differs"));
+    [second_host, joined_host].into_iter().for_each(kill_process);
+    fs::remove_dir(&marker).and_then(|()| fs::write(&marker, "")).unwrap();
+    for index in [1, 3] {
+        erase_directory(&workspace.get_path(&format!("disks/host-1/nodes/validator-{index}/data")));
+    }
+    let _hosts = [1, 2].map(|index| spawn_host(&workspace, index));
+    run.send_signal(Signal::SIGCONT);
+
+    wait_until("the nodes have restarted", || workspace.read_generation() >= generation + 3);
+    let time = read_json(&workspace, "disks/host-0/hosts/0/state.json")["time"].as_i64().unwrap();
+    let slot = workspace.open_run().read_config().unwrap().get_slot_at(ProtocolTime::from_nanos(time));
+    wait_until("the restart is checked", || count_rows(&workspace) as u64 > slot.0 + 10);
+    assert_loss_counts(&workspace, run, [0, 1, 0, 1, 0, 0, 0, 0, 0]);
+}
+
 #[test]
 #[ignore = "needs many processes"]
 fn run_stops_if_half_of_the_stores_lack_a_replay_that_the_others_have() {
@@ -220,8 +262,17 @@ fn make_replay_differ(workspace: &Workspace) -> File {
     let item = LogItem::Event(Event::Started { saved_slot: Slot::GENESIS, is_restart: true });
     log.append_entry(&LogEntry { time: ProtocolTime::from_nanos(3600 * SECOND), item });
     log.write_frames().unwrap();
-    fs::remove_file(directory.join("stderr.log")).unwrap();
-    File::options().read(true).write(true).open(workspace.get_path("fifo")).unwrap()
+    release_replay(workspace)
+}
+
+/// Returns the open FIFO of [`hold_replay`], which may then be called again.
+fn release_replay(workspace: &Workspace) -> File {
+    let (stderr_path, fifo_path) =
+        (workspace.get_path(CRASHED_NODE_DIRECTORY).join("stderr.log"), workspace.get_path("fifo"));
+    fs::remove_file(&stderr_path).and_then(|()| File::create(&stderr_path)).unwrap();
+    let fifo = File::options().read(true).write(true).open(&fifo_path).unwrap();
+    fs::remove_file(fifo_path).unwrap();
+    fifo
 }
 
 #[track_caller]

@@ -48,6 +48,8 @@ pub struct Process {
     pub arguments: NodeArguments,
     /// False once the store was seen without the mark of an unfinished rebuild.
     pub may_be_unrebuilt: bool,
+    /// The published status is ready, or would be without an unfinished rebuild.
+    pub is_repaired: bool,
     pub backup: Option<Arc<slotsim_store::BackupLink>>,
     pub id: NodeId,
     pub config: Arc<Config>,
@@ -161,6 +163,7 @@ impl Process {
         Ok(Process {
             backup,
             may_be_unrebuilt: true,
+            is_repaired: false,
             journal,
             clock: clock.clone(),
             slot_reporter,
@@ -186,12 +189,13 @@ impl Process {
     }
 
     /// Shows clients the status and the saved state of `node`, and returns that status.
-    pub fn publish_state(&self, node: &dyn Node, is_custody_verified: bool) -> Status {
+    pub fn publish_state(&mut self, node: &dyn Node, is_custody_verified: bool) -> Status {
         if let Some(snapshot) = node.get_saved_state() {
             self.api.publish_saved_state(snapshot);
         }
         let mut status = node.get_status();
-        status.is_ready &= is_custody_verified;
+        self.is_repaired = status.is_ready && is_custody_verified;
+        status.is_ready = self.is_repaired && !self.may_be_unrebuilt;
         self.api.publish_status(status);
         self.slot_reporter.iter().for_each(|it| it.report_slot(status.saved_slot, get_monotonic_time()));
         status

@@ -54,7 +54,7 @@ impl Process {
             self.may_be_unrebuilt =
                 self.may_be_unrebuilt && slotsim_rebuild::is_unrebuilt(&self.arguments.data_directory);
             (self.published_status, self.published_time) =
-                (self.publish_state(node, store.is_custody_verified() && !self.may_be_unrebuilt), time);
+                (self.publish_state(node, store.is_custody_verified()), time);
         }
         Ok(())
     }

@@ -229,6 +229,11 @@ impl Rebuilder {
         !state.is_replaying && !state.backlog.has_writes()
     }
 
+    /// Returns whether the store of `node` still has to be rebuilt. It reads no file.
+    pub fn is_store_incomplete(&self, node: NodeId) -> bool {
+        self.shared.lock_state().backlog.incomplete_nodes.contains(&node)
+    }
+
     /// Returns once the rebuild is complete, or a step of it has failed.
     pub fn wait_for_writes(&self) {
         let is_writing =

@@ -26,7 +26,7 @@ pub struct StoreReport {
     pub version: StoreVersion,
     /// The store itself shows that it has lost flushed data, and no fault explains that.
     pub is_damaged: bool,
-    /// The node has lost data, by a fault or not, and has not been `ready` since.
+    /// The node has lost data, by a fault or not, and has not been `ready` since. An unfinished rebuild alone does not count.
     pub is_unrepaired: bool,
     /// A replay has replaced the store, and some of its earlier archives are still missing.
     pub is_rebuilding: bool,

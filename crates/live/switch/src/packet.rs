@@ -134,7 +134,8 @@ pub struct NodeReport {
     pub saved_slot: Slot,
     /// A `disk-full` fault has stopped the node, which has logged that and exits.
     pub has_failed_write: bool,
-    /// These two are those of [`slotsim_types::Status`].
+    /// That of [`slotsim_types::Status`].
     pub is_caught_up: bool,
-    pub is_ready: bool,
+    /// The node is ready, or waits only for the rebuild of its store, which has a marker of its own.
+    pub is_repaired: bool,
 }

@@ -246,7 +246,7 @@ fn release_messages(
     outbox: &mut Vec<(Route, Input)>,
     mut report: NodeReport,
 ) -> Result<NodeReport, NodeError> {
-    (report.is_caught_up, report.is_ready) = (process.published_status.is_caught_up, process.published_status.is_ready);
+    (report.is_caught_up, report.is_repaired) = (process.published_status.is_caught_up, process.is_repaired);
     report.saved_slot = process.published_status.saved_slot;
     let messages = outbox.drain(..).map(|(route, input)| match input {
         Input::Message { message, .. } => (route, message),

@@ -54,6 +54,7 @@ impl<'a> ModelDriver<'a> {
         process.api.set_paused(!is_crashed && schedule.has_pause(process.id, end_time - 1));
         process.replay_number = number;
         (process.replay_end_time, process.published_status) = (end_time, Status::default());
+        process.is_repaired = false;
 
         let loaded = part.map(|part| load_state(process, &part.state, start_time));
         let (files, states) = loaded.transpose().map_err(NodeError::InvalidCheckpoint)?.unzip();

@@ -320,8 +320,9 @@ fn start_nodes(world: &mut World, index: usize, lineage: &Lineage) {
             continue;
         }
         if let Some(replay) = replay {
-            store.is_incomplete |=
-                restart.time > ProtocolTime::ZERO && (is_lost || replay.outdated_nodes.contains(&node));
+            let has_lost_data = is_lost || replay.outdated_nodes.contains(&node);
+            store.is_incomplete |= restart.time > ProtocolTime::ZERO && has_lost_data;
+            store.has_unrepaired_stamp |= has_lost_data;
         } else if is_current {
             world.model_stores.insert(node, *store);
             world.defect = None;

@@ -20,6 +20,8 @@ pub struct Store {
     pub is_foreign: bool,
     /// It is known to lack data until its replay ends.
     pub is_incomplete: bool,
+    /// A replay has replaced or completed it, and its node has not run since. Its host reports it as unrepaired until then.
+    pub has_unrepaired_stamp: bool,
     /// The generation of the last replay that it has.
     pub finished_replay: GenerationId,
     pub oldest_checkpoint: CheckpointId,
@@ -29,7 +31,9 @@ pub struct Store {
 impl Store {
     pub fn create_report(&self) -> StoreReport {
         let tip_slot = Slot(self.height as u64);
-        StoreReport { tip_slot, lock_slot: tip_slot, checkpoint_time: Some(self.newest_checkpoint.time), ..self.report }
+        let (checkpoint_time, is_unrepaired) =
+            (Some(self.newest_checkpoint.time), self.report.is_unrepaired || self.has_unrepaired_stamp);
+        StoreReport { tip_slot, lock_slot: tip_slot, checkpoint_time, is_unrepaired, ..self.report }
     }
 
     pub fn can_rewind(&self, checkpoint: CheckpointId) -> bool {

@@ -42,6 +42,8 @@ fn advance_state(world: &mut World, host: usize, time: ProtocolTime) {
 
 fn sign_record(world: &mut World, hosts: &[usize], time: ProtocolTime) {
     world.checker.recoveries.left_stores.clear();
+    // A pending rebuild does not keep the stamp.
+    hosts.iter().for_each(|&host| world.update_stores(host, |_, store| store.has_unrepaired_stamp = false));
     let validator_count = world.settings.validator_count;
     let mut signers = Vec::new();
     for &host in hosts {

@@ -150,8 +150,9 @@ impl Agent {
         self.state.reached_limit = self.find_reached_limit(clock);
         self.state.log_write_count = self.context.supervisor.get_write_count();
         let reports = clock.switch.list_reports();
-        let is_ready = |id: &NodeId| self.replay.is_none() && reports[id.as_usize()].is_some_and(|it| it.is_ready);
-        self.record_repairs(self.nodes.keys().copied().filter(is_ready));
+        let is_repaired =
+            |id: &NodeId| self.replay.is_none() && reports[id.as_usize()].is_some_and(|it| it.is_repaired);
+        self.record_repairs(self.nodes.keys().copied().filter(is_repaired));
         self.state.replay_time = self.replay.as_ref().map(|replay| clock.get_watermark().max(replay.start_time));
         self.state.blocked_answer_count = clock.switch.read_scheduler(|scheduler| scheduler.get_blocked_answer_count());
         if let Some(rebuilder) = self.context.rebuilder.get() {

@@ -80,7 +80,10 @@ impl Agent {
         self.state.time = self.get_running_time().unwrap_or(self.state.time);
         self.context.clock.clone().iter().for_each(|clock| self.update_clock_state(clock));
         if self.state.generation.is_some() {
-            let is_unrepaired = |&id: &_| self.context.stores.get_report(id).is_some_and(|report| report.is_unrepaired);
+            let is_unrepaired = |&id: &_| {
+                self.context.stores.get_report(id).is_some_and(|report| report.is_unrepaired)
+                    || self.context.rebuilder.get().is_some_and(|rebuilder| rebuilder.is_store_incomplete(id))
+            };
             self.state.unrepaired_nodes = self.nodes.keys().copied().filter(is_unrepaired).collect();
         }
         let pids = self
