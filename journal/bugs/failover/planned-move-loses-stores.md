@@ -64,6 +64,8 @@ A second model read that change of the checker, and found two gaps in it, but no
 and a stamp from an admission would have made an old store valid for the checker too. It now asserts both. `no_admission_includes_a_store_of_another_timeline` fails for a mutant
 without that rule, and `checker_rejects_an_old_store_that_its_host_stamps_in_an_admission` is the twin of the other assertion.
 
+An independent test then found that [a pending rebuild counted as unrepaired](treplay-pending-rebuild-counts-as-unrepaired.md), and that [an old store prevented the admission](treplay-old-store-prevents-admission.md).
+
 **What remains.** A store whose rebuild cannot be finished counts as lost, as [the limits](../../../docs/internals/supervisor.md#limits) say. So does one whose node a failover moves to its previous host.
 So does one on a restarted host while another host is lost or a store is from another timeline. An admission would exclude that host for good, or replace the log of that timeline,
 although the restart may still be refused. No fix of that was tried. `moved_stores_are_rebuilt_if_their_host_restarts_and_another_host_is_lost` is expected to fail.

@@ -410,8 +410,9 @@ impl Attempt {
         {
             return Err(Abort::Unplanned);
         }
+        // No node rewinds in an admission, but a rebuild would complete a store from a checkpoint that it does not match.
         if let Some(cause) =
-            self.deferred_restart.take_if(|_| !mismatched_nodes.is_subset(&self.assessment.list_lost_nodes()))
+            self.deferred_restart.take_if(|_| !mismatched_nodes.is_disjoint(&self.assessment.rebuildable_nodes))
         {
             return self.prepare_restart(replica, cause);
         }

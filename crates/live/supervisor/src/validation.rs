@@ -73,7 +73,7 @@ pub(crate) struct Assessment {
     /// Whether such a rebuild involves a process that no generation has admitted. That neither writes nor serves shards.
     needs_admission: bool,
     /// Those of `incomplete_nodes` that only lack archives, whether their host is admitted or not.
-    rebuildable_nodes: BTreeSet<NodeId>,
+    pub rebuildable_nodes: BTreeSet<NodeId>,
     /// If no node runs: those whose stores have neither the last block that a store or the log shows as committed, nor
     /// a lock on it.
     lagging_nodes: BTreeSet<NodeId>,

@@ -332,6 +332,53 @@ fn moved_stores_are_rebuilt_if_their_host_restarts_and_another_store_is_lost() {
     assert!(assert_running(&mut world).losses.keys().eq([&node]), "the moved stores count as lost");
 }
 
+/// The limit is 7, and six stores have a pending rebuild.
+#[test]
+fn pending_rebuilds_do_not_count_beside_two_lost_stores() {
+    let mut world = start_run_that_needs_an_admission();
+    let nodes = [(); 2].map(|()| world.machines[2].disk.stores.pop_first().unwrap().0);
+    world.start_process(2);
+    assert!(assert_running(&mut world).losses.keys().eq(&nodes));
+}
+
+#[test]
+fn moved_stores_count_as_unrepaired_after_their_rebuild_if_a_fault_has_left_them_so() {
+    let mut world = start_run_that_needs_an_admission();
+    world.machines[3].disk.stores.values_mut().for_each(|store| store.report.is_unrepaired = true);
+    (0..2).for_each(|_| _ = world.machines[2].disk.stores.pop_first());
+    world.start_process(2);
+    assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { count: 8, .. }));
+}
+
+#[test]
+fn store_without_the_checkpoint_does_not_prevent_an_admission() {
+    let mut world = start_run_that_needs_an_admission();
+    remove_checkpoints(world.machines[2].disk.stores.values_mut().next().unwrap());
+    world.start_process(2);
+    assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "the moved stores count as lost");
+}
+
+#[test]
+fn no_admission_rebuilds_a_store_without_the_checkpoint() {
+    let mut world = start_run_that_needs_an_admission();
+    let (&node, store) = world.machines[3].disk.stores.iter_mut().next().unwrap();
+    remove_checkpoints(store);
+    assert!(assert_running(&mut world).losses.contains_key(&node));
+}
+
+#[test]
+#[should_panic(expected = "the moved stores count as lost")]
+fn other_moved_stores_are_rebuilt_if_one_lacks_the_checkpoint() {
+    let mut world = start_run_that_needs_an_admission();
+    remove_checkpoints(world.machines[3].disk.stores.values_mut().next().unwrap());
+    assert_eq!(assert_running(&mut world).losses.len(), 1, "the moved stores count as lost");
+}
+
+/// The report of `store` stays the same, so only the verification of the checkpoint finds the mismatch.
+fn remove_checkpoints(store: &mut Store) {
+    store.oldest_checkpoint.time = store.newest_checkpoint.time + 1;
+}
+
 #[test]
 fn old_or_damaged_store_counts_as_lost_after_an_admission() {
     for cause in [LossCause::Outdated, LossCause::Damaged] {
@@ -404,8 +451,9 @@ fn random_failures_around_an_admission_beside_an_invalid_store_keep_every_proper
         let node = NodeId(rng.u32(..24));
         let host = world.checker.lineage.node_hosts[node.as_usize()];
         let stores = &mut world.machines[host].disk.stores;
-        match rng.u8(..3) {
+        match rng.u8(..4) {
             0 => _ = stores.remove(&node),
+            3 => remove_checkpoints(stores.get_mut(&node).unwrap()),
             1 => stores.get_mut(&node).unwrap().report.version = Default::default(),
             _ => stores.get_mut(&node).unwrap().report.is_damaged = true,
         }
