@@ -12,8 +12,9 @@ With a host that restarts more often than `--host-timeout`, the standby never st
 extends its timeout once by `--failover-timeout`, so that a missing host which returns at the end of `--host-timeout` still gets its takeover.
 
 **Tests.** `standby_without_a_majority_stops_although_a_host_keeps_restarting` and `restart_of_a_host_does_not_renew_the_timeout_of_a_standby`, which runs the seed, fail without the fix.
-`standby_takes_over_if_the_missing_host_restarts_at_the_end_of_the_timeout` fails for a mutant without the extension.
+`standby_takes_over_hosts_that_restart_before_and_after_the_host_timeout` fails for a mutant without the extension.
 
-**Cost.** A standby takes over at the same time as before. After it has seen a restarted host, it can stop up to `--failover-timeout` later than `--host-timeout`.
+**Cost.** After a standby has seen a restarted host, it can stop up to `--failover-timeout` later than `--host-timeout`. The first version of the fix
+[missed a takeover](standby-exits-beside-restarted-hosts.md).
 
 **Rejected.** A new process could count as timed out at once. The standby would then compete with a `resume` that the user starts together with the hosts.

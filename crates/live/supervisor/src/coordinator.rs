@@ -54,7 +54,7 @@ pub(crate) struct Coordinator {
     balancer: Balancer,
     /// A standby that has not taken over.
     is_standing_by: bool,
-    /// A standby's additional timeout once a host has restarted, because that times out on the coordinator only after it.
+    /// A standby's additional timeout once a host has restarted, in which it attempts a takeover despite new host processes.
     restart_timeout: Duration,
 }
 
@@ -205,10 +205,17 @@ impl Coordinator {
             };
             if self.iter_statuses(replica).any(|(_, status)| has_coordinator(status)) {
                 (self.progress_at, self.wait_cause, self.restart_timeout) = (replica.tick, None, Duration::ZERO);
-            } else if self.iter_statuses(replica).next().is_some() {
-                self.restart_timeout = self.settings.failover_timeout;
+                return Ok(());
             }
-            return Ok(());
+            if self.iter_statuses(replica).next().is_none() {
+                return Ok(());
+            }
+            self.restart_timeout = self.settings.failover_timeout;
+            // A restarted host delays the takeover only until `host_timeout`, so that an attempt precedes the standby's timeout.
+            let delay_ticks = convert_to_ticks(self.settings.host_timeout).max(self.get_coordinator_timeout_ticks());
+            if replica.tick - self.progress_at <= delay_ticks {
+                return Ok(());
+            }
         }
         if replica.tick >= self.next_attempt_at { self.begin_attempt(replica, false, None) } else { Ok(()) }
     }

@@ -102,6 +102,24 @@ fn standby_takes_over_if_the_missing_host_restarts_at_the_end_of_the_timeout() {
     assert_eq!(world.takeover_count, 1);
 }
 
+#[test]
+fn standby_takes_over_hosts_that_restart_before_and_after_the_host_timeout() {
+    // The standby's timeout begins 10 ticks after the last answer.
+    for late_ticks in [13, 17, 21] {
+        let (mut world, coordinator, standby) = (World::new(1, 3, 6, Mode::Replay), 3, 5);
+        world.start_process(standby);
+        assert_running(&mut world);
+        (0..=coordinator).for_each(|index| world.machines[index].process = None);
+        run_ticks(&mut world, HOST_TIMEOUT_TICKS);
+        world.start_process(0);
+        run_ticks(&mut world, late_ticks);
+        restart_machines(&mut world, [1, 2]);
+        run_until(&mut world, |world| world.takeover_count > 0 || world.machines[standby].process.is_none());
+        assert_eq!(world.takeover_count, 1, "late_ticks {late_ticks}: {:?}", world.cause);
+        assert_running(&mut world);
+    }
+}
+
 /// Commits an input, which `witness` sees, and restores the hosts and the first coordinator from before that.
 fn restore_hosts_beside(witness: usize) -> World {
     let mut world = start_run(Mode::Replay);
