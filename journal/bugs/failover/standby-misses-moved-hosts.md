@@ -10,6 +10,6 @@ Found by an independent test of the operator's tools, by a model, and reproduced
 
 **Cost.** One request after each generation.
 
-**Limit.** A standby that has taken over before, and was replaced, keeps the addresses that its own directory has. The bundle must still have the current addresses of the first hosts.
+**Limit.** The bundle must still have the current addresses of the first hosts.
 
 **Test.** `standby_takes_the_addresses_of_joined_hosts_only_from_a_later_generation` failed without the replacement of the addresses.

@@ -8,6 +8,6 @@ Found by an independent test of the operator's tools, by a model, and reproduced
 
 **Fix.** The standby exits with 2 and names the remedy, unless a host has answered it. It does not wait without a timeout, because the run may be over.
 
-**Limit.** It still exits with 0 if hosts that have answered are gone, because it cannot tell whether they have completed the run.
+**Open.** It still exits with 0 if hosts that have answered are all gone, because it cannot tell whether they have completed the run. It asks for their status once a second, and the hosts of a complete run can exit between two requests, so status 2 without that knowledge would be wrong for ordinary runs. A fix needs the hosts to wait until each standby has seen the end. `standby_fails_if_all_hosts_of_an_unfinished_run_have_failed` is the expected failure.
 
 **Test.** `standby_that_no_host_has_answered_fails` failed without the fix.

@@ -18,7 +18,7 @@ use slotsim_supervisor::{HostIndex, JoinedHost};
 
 use crate::layout::Layout;
 use crate::machines::MachineTask;
-use crate::plan::{Plan, merge_joined_hosts};
+use crate::plan::{Plan, merge_joined_hosts, update_joined_hosts};
 
 /// How the coordinator and the hosts reach each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,13 +54,7 @@ impl ClusterSettings {
 
     /// Like [`Self::learn_hosts`], but the known hosts also get the names and addresses in `hosts`.
     pub fn replace_hosts(&self, hosts: &[JoinedHost]) {
-        let mut joined_hosts = self.joined_hosts.write();
-        joined_hosts
-            .iter_mut()
-            .zip(hosts)
-            .filter(|(known, it)| *known == *it)
-            .for_each(|(known, it)| known.clone_from(it));
-        drop(joined_hosts);
+        update_joined_hosts(&mut self.joined_hosts.write(), hosts);
         self.learn_hosts(hosts);
     }
 

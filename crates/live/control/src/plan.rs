@@ -164,6 +164,11 @@ pub fn merge_joined_hosts(known_hosts: &mut Vec<JoinedHost>, hosts: &[JoinedHost
     }
 }
 
+/// Gives each of `known_hosts` that is also in `hosts` the name and address that it has there.
+pub fn update_joined_hosts(known_hosts: &mut [JoinedHost], hosts: &[JoinedHost]) {
+    known_hosts.iter_mut().zip(hosts).filter(|(known, it)| *known == *it).for_each(|(known, it)| known.clone_from(it));
+}
+
 fn apply_fault_commands<'a>(
     scenario: &Scenario,
     commands: impl IntoIterator<Item = &'a FaultCommand>,

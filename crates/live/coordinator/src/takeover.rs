@@ -12,9 +12,9 @@ use anyhow::{Context, Result, bail, ensure};
 use slotsim_agent::requests::create_transport;
 use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
-use slotsim_control::bundle::Bundle;
+use slotsim_control::bundle::{Bundle, ClusterSettings};
 use slotsim_control::layout::{Layout, read_optional_file};
-use slotsim_control::plan::Plan;
+use slotsim_control::plan::{Plan, update_joined_hosts};
 use slotsim_control::setup::parse_scenario;
 use slotsim_files::{Durability, replace_file};
 use slotsim_node::Genesis;
@@ -28,7 +28,9 @@ use slotsim_types::Slot;
 use crate::checking::create_recorder_options;
 use crate::options::DeploymentChanges;
 use crate::recovery::create_coordinator_settings;
-use crate::remote::{StandbySurvey, check_builds, introduce_standby, learn_joined_hosts, list_admitted_hosts};
+use crate::remote::{
+    StandbySurvey, check_builds, introduce_standby, learn_joined_hosts, list_admitted_hosts, list_running_hosts,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A coordinator that runs reaches a new host well within this time.
@@ -85,7 +87,9 @@ impl BundledRun {
         let is_incomplete = !path.join(MANIFEST_FILE).exists() || list_partial_files(&self.bundle, path)?.is_some();
         let Some(manifest) = manifest.as_ref().filter(|_| is_incomplete) else {
             let _lock = lock_directory(path)?;
-            return add_joined_hosts(&Layout::new(path)?, &plan.joined_hosts);
+            let layout = Layout::new(path)?;
+            update_moved_hosts(&layout, &self.bundle.cluster)?;
+            return add_joined_hosts(&layout, &plan.joined_hosts);
         };
         let scenario = parse_scenario(&genesis.get_effective_scenario())?;
         if plan.clock != ClockMode::Wall {
@@ -156,6 +160,12 @@ impl BundledRun {
                     Ok(Output::Stop(Cause::SilentHosts(_))) => {
                         // Hosts of another release that have started meanwhile are silent too.
                         list_admitted_hosts(cluster)?;
+                        let running_hosts = list_running_hosts(cluster);
+                        ensure!(
+                            running_hosts.is_empty(),
+                            "the hosts {running_hosts:?} run, but this standby could not take over within --host-timeout; \
+                             start every host, and then the standby again"
+                        );
                         ensure!(
                             self.has_host_answered.load(Ordering::Relaxed),
                             "no host has answered within --host-timeout, so this standby protects no run; start it once \
@@ -201,6 +211,21 @@ fn list_partial_files(bundle: &Bundle, path: &Path) -> Result<Option<Vec<PathBuf
     // The further entry is the lock file.
     let is_partial = path.read_dir()?.count() == paths.len() + 1;
     Ok((is_partial && bundle.genesis.scenario.as_bytes().starts_with(&scenario_bytes)).then_some(paths))
+}
+
+/// Writes the names and addresses that an admitted host of `cluster` reports to the bundle and the plan of a run directory, if
+/// they differ. Without such a host the directory stays unchanged, because `cluster` may be older.
+fn update_moved_hosts(layout: &Layout, cluster: &ClusterSettings) -> Result<()> {
+    let mut bundle = Bundle::read_file(&layout.get_bundle_path())?;
+    let is_moved = |(known, host): (&JoinedHost, JoinedHost)| *known == host && known.address != host.address;
+    if !bundle.plan.joined_hosts.iter().zip(cluster.list_joined_hosts()).any(is_moved) || !learn_joined_hosts(cluster) {
+        return Ok(());
+    }
+    let (mut plan, hosts) = (Plan::read(layout)?, cluster.list_joined_hosts());
+    update_joined_hosts(&mut plan.joined_hosts, &hosts);
+    update_joined_hosts(&mut bundle.plan.joined_hosts, &hosts);
+    plan.write(layout)?;
+    bundle.write_file(layout)
 }
 
 /// Adds `hosts` to the bundle of a run directory, whose own hosts may all have left.

@@ -28,4 +28,7 @@ pub use launcher::{Launcher, is_extracted};
 pub use path_probe::watch_path;
 pub use relocation::{describe_assignment, list_current_machines, relocate_hosts};
 pub use slotsim_agent::requests::list_admitted_hosts;
-pub use survey::{StandbySurvey, are_hosts_silent, check_builds, introduce_standby, learn_joined_hosts, release_hosts};
+pub use survey::{
+    StandbySurvey, are_hosts_silent, check_builds, introduce_standby, learn_joined_hosts, list_running_hosts,
+    release_hosts,
+};

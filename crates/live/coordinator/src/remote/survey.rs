@@ -29,9 +29,23 @@ pub fn check_builds(plan: &Plan, hosts: &[HostStatus]) -> Result<()> {
     Ok(())
 }
 
-/// Adds the joined hosts that the admitted hosts know to `cluster`. The log has only the address at which each has joined.
-pub fn learn_joined_hosts(cluster: &ClusterSettings) {
-    call_hosts(cluster, request_joined_hosts).into_iter().flatten().for_each(|hosts| cluster.learn_hosts(&hosts));
+/// Gives `cluster` the joined hosts of the latest generation that an admitted host knows, because `resume` may have moved them
+/// since the bundle was copied. Returns whether an admitted host has answered.
+pub fn learn_joined_hosts(cluster: &ClusterSettings) -> bool {
+    let request_generation = |mut client| {
+        let (number, _) = request_status(&mut client).ok()?.generation?;
+        Some((number, request_joined_hosts(client)?))
+    };
+    // Among the hosts of one generation, only some may know the latest join.
+    let responses = call_hosts(cluster, request_generation).into_iter().flatten();
+    let latest = responses.max_by_key(|(number, hosts)| (*number, hosts.len()));
+    latest.inspect(|(_, hosts)| cluster.replace_hosts(hosts)).is_some()
+}
+
+/// Returns the indices of the hosts that answer and have not been told to exit.
+pub fn list_running_hosts(cluster: &ClusterSettings) -> Vec<HostIndex> {
+    let is_running = |mut client| request_status(&mut client).is_ok_and(|status| !status.is_exiting);
+    call_hosts(cluster, is_running).into_iter().enumerate().filter(|it| it.1).map(|(index, _)| index).collect()
 }
 
 /// Returns `None` unless the host is admitted.
@@ -145,6 +159,8 @@ pub fn introduce_standby(cluster: &ClusterSettings, plan: &mut Plan, survey: &mu
 mod tests {
     use std::io::{Read, Write};
     use std::net::{SocketAddr, TcpListener, TcpStream};
+    use std::path::Path;
+    use std::sync::atomic::AtomicUsize;
     use std::thread;
 
     use slotsim_agent::host::{HostRole, run_cluster_host};
@@ -155,6 +171,7 @@ mod tests {
     use slotsim_control::setup::{create_genesis, create_unkeyed_config, parse_scenario};
 
     use super::*;
+    use crate::takeover::{BundledRun, StandbyOutcome};
 
     /// Returns the address of a proxy that accepts only the greeting of release 0.6.0, for a service with `key`.
     fn start_earlier_service(key: ServiceKey) -> SocketAddr {
@@ -191,6 +208,56 @@ mod tests {
         Bundle { cluster, plan, genesis, secrets, manifest, data_files, tasks }
     }
 
+    /// Returns the status of an admitted host.
+    fn create_status(generation_number: u64) -> HostStatus {
+        HostStatus {
+            process_id: 1,
+            build_id: slotsim_results::get_build_id().ok(),
+            plan_version: (1, 1),
+            is_admitted: true,
+            is_launched: false,
+            generation: Some((generation_number, 1)),
+            is_stop_requested: false,
+            is_exiting: false,
+            was_run_complete: false,
+            host_addresses: Vec::new(),
+            genesis_monotonic_time: None,
+            monotonic_time: slotsim_types::MonotonicTime::ZERO,
+        }
+    }
+
+    /// Returns the address of a host of `generation_number` that reports `hosts` and `members`.
+    fn start_host(
+        key: ServiceKey,
+        generation_number: u64,
+        hosts: Vec<JoinedHost>,
+        members: Vec<HostIndex>,
+    ) -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, response) =
+            (listener.local_addr().unwrap(), Json(JoinResponse::Ok((hosts, Vec::new(), members))));
+        serve_requests(listener, key, None, move |request| match request {
+            Request::Join(_) => Ok(borsh::to_vec(&response)?),
+            _ => Ok(borsh::to_vec(&Json(create_status(generation_number)))?),
+        });
+        address
+    }
+
+    /// Returns the joined host `id` on the machine `127.0.0.last_byte`.
+    fn create_joined_host(id: u64, last_byte: u8) -> JoinedHost {
+        JoinedHost { id, name: last_byte.to_string(), address: ([127, 0, 0, last_byte], 0).into() }
+    }
+
+    /// Writes a run directory with `bundle` to `path`.
+    fn write_directory(bundle: &Bundle, path: &Path) -> Layout {
+        let layout = Layout::new(path).unwrap();
+        bundle.write_file(&layout).unwrap();
+        bundle.plan.write(&layout).unwrap();
+        bundle.genesis.write_file(&layout.get_genesis_path()).unwrap();
+        std::fs::write(path.join(slotsim_results::MANIFEST_FILE), "").unwrap();
+        layout
+    }
+
     #[test]
     fn host_of_another_release_is_an_error_unless_it_belongs_to_another_run() {
         let [key, other_key] = [(); 2].map(|()| ServiceKey::generate().unwrap());
@@ -213,8 +280,7 @@ mod tests {
 
     #[test]
     fn standby_takes_the_addresses_of_joined_hosts_only_from_a_later_generation() {
-        let create_host =
-            |last_byte| JoinedHost { id: 1, name: "b".into(), address: ([127, 0, 0, last_byte], 0).into() };
+        let create_host = |last_byte| create_joined_host(1, last_byte);
         let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
         let address = listener.local_addr().unwrap();
         let generation = Arc::new(parking_lot::Mutex::new((0, create_host(2))));
@@ -224,20 +290,7 @@ mod tests {
             if matches!(request, Request::Join(_)) {
                 return Ok(borsh::to_vec(&Json(JoinResponse::Ok((vec![host], Vec::new(), vec![0, 1]))))?);
             }
-            Ok(borsh::to_vec(&Json(HostStatus {
-                process_id: 1,
-                build_id: None,
-                plan_version: (1, 1),
-                is_admitted: true,
-                is_launched: false,
-                generation: Some((number, 1)),
-                is_stop_requested: false,
-                is_exiting: false,
-                was_run_complete: false,
-                host_addresses: Vec::new(),
-                genesis_monotonic_time: None,
-                monotonic_time: slotsim_types::MonotonicTime::ZERO,
-            }))?)
+            Ok(borsh::to_vec(&Json(create_status(number)))?)
         });
         let cluster = ClusterSettings::new(key, address, vec![address]);
         cluster.learn_hosts(&[create_host(2)]);
@@ -252,21 +305,60 @@ mod tests {
 
     #[test]
     fn takeover_gets_the_addresses_of_joined_hosts_from_admitted_hosts() {
-        for (members, expected_count) in [(vec![0, 1], 1), (Vec::new(), 0)] {
-            let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
-            let (address, directory) = (listener.local_addr().unwrap(), tempfile::tempdir().unwrap());
-            let host = slotsim_supervisor::JoinedHost { id: 1, name: "b".into(), address: ([127, 0, 0, 2], 0).into() };
-            let response = Json(JoinResponse::Ok((vec![host], Vec::new(), members)));
-            serve_requests(listener, key, None, move |_: Request| Ok(borsh::to_vec(&response)?));
-            let layout = Layout::new(directory.path()).unwrap();
-            let mut bundle = create_bundle(key, address);
-            bundle.write_file(&layout).unwrap();
-            bundle.genesis.write_file(&layout.get_genesis_path()).unwrap();
-            std::fs::write(directory.path().join(slotsim_results::MANIFEST_FILE), "").unwrap();
-            let mut run = crate::takeover::BundledRun::open(&layout.get_bundle_path(), directory.path()).unwrap();
+        let list_addresses = |hosts: &[JoinedHost]| Vec::from_iter(hosts.iter().map(|host| host.address));
+        // The first joined host has moved, and the second has its earlier address.
+        let (old_hosts, hosts) = ([create_joined_host(1, 2)], [create_joined_host(1, 3), create_joined_host(2, 2)]);
+        for (members, known_count) in [(vec![0, 1], 0), (vec![0, 1], 1), (Vec::new(), 0), (Vec::new(), 1)] {
+            let (key, directory) = (ServiceKey::generate().unwrap(), tempfile::tempdir().unwrap());
+            let expected = list_addresses(if members.is_empty() { &old_hosts[..known_count] } else { &hosts });
+            let mut bundle = create_bundle(key, start_host(key, 1, hosts.to_vec(), members));
+            bundle.plan.joined_hosts = old_hosts[..known_count].to_vec();
+            let layout = write_directory(&bundle, directory.path());
+            let mut run = BundledRun::open(&layout.get_bundle_path(), directory.path()).unwrap();
             run.create_directory(directory.path()).unwrap();
             bundle = Bundle::read_file(&layout.get_bundle_path()).unwrap();
-            assert_eq!(bundle.plan.joined_hosts.len(), expected_count);
+            assert_eq!(list_addresses(&bundle.plan.joined_hosts), expected);
+            assert_eq!(list_addresses(&Plan::read(&layout).unwrap().joined_hosts), expected[..known_count]);
         }
+    }
+
+    #[test]
+    fn addresses_of_joined_hosts_are_from_the_latest_generation() {
+        let key = ServiceKey::generate().unwrap();
+        let addresses =
+            [2, 4, 3].map(|number| start_host(key, number.into(), vec![create_joined_host(1, number)], vec![0]));
+        let cluster = ClusterSettings::new(key, addresses[0], addresses.to_vec());
+        cluster.learn_hosts(&[create_joined_host(1, 5)]);
+        assert!(learn_joined_hosts(&cluster));
+        assert_eq!(cluster.get_host_address(3), Some(create_joined_host(1, 4).address));
+    }
+
+    /// Runs a standby beside a host of an unfinished run that answers `answer_count` requests for its status, and no other.
+    fn run_standby(answer_count: usize) -> Result<StandbyOutcome> {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let (mut bundle, directory) =
+            (create_bundle(key, listener.local_addr().unwrap()), tempfile::tempdir().unwrap());
+        bundle.plan.host_timeout = Duration::from_millis(100);
+        let request_count = AtomicUsize::new(0);
+        serve_requests(listener, key, None, move |request| {
+            ensure!(matches!(request, Request::Status { .. }), "the host has no supervisor");
+            ensure!(request_count.fetch_add(1, Ordering::Relaxed) < answer_count, "the host has failed");
+            Ok(borsh::to_vec(&Json(create_status(1)))?)
+        });
+        let run = BundledRun::open(&write_directory(&bundle, directory.path()).get_bundle_path(), directory.path());
+        run.unwrap().wait_for_takeover(&Default::default(), &AtomicBool::new(false))
+    }
+
+    #[test]
+    fn standby_that_times_out_beside_a_running_host_fails() {
+        let error = run_standby(usize::MAX).err().expect("the standby has reported no error");
+        assert!(error.to_string().contains("the hosts [0] run"), "{error}");
+    }
+
+    /// See `journal/bugs/failover/standby-without-hosts-exits-with-0.md`.
+    #[test]
+    #[should_panic(expected = "the standby has reported no error")]
+    fn standby_fails_if_all_hosts_of_an_unfinished_run_have_failed() {
+        run_standby(2).err().expect("the standby has reported no error");
     }
 }
