@@ -29,6 +29,7 @@ mod run;
 mod shard_audit;
 mod shared_plan;
 mod stale_hosts;
+mod start_backup;
 mod start_files;
 mod start_messages;
 mod supervision;

@@ -16,7 +16,7 @@ use slotsim_control::layout::{Durability, Layout, read_json, write_json};
 
 use crate::options::StartError;
 use crate::remote::release_hosts;
-use crate::start_files::{StartFiles, remove_file};
+use crate::start_backup::{has_backup, remove_file};
 
 /// The host addresses of every killed `resume` with a launcher since the nodes last started.
 const ADDRESS_FILE: &str = "stale-hosts.json";
@@ -81,7 +81,7 @@ impl StaleHostReleaser {
         for address in read_addresses(layout)? {
             let (owner, layout, is_used) = (Arc::downgrade(&owner), layout.clone(), is_used.clone());
             let mut client = Client::new(address, key);
-            let is_stale = move || owner.strong_count() > 0 && StartFiles::has_backup(&layout) && !is_used(address);
+            let is_stale = move || owner.strong_count() > 0 && has_backup(&layout) && !is_used(address);
             let is_selected = move |host: HostStatus| !host.is_admitted && (host.is_launched || has_launcher);
             thread::spawn(move || {
                 while is_stale() {
@@ -109,6 +109,7 @@ mod tests {
     use slotsim_types::MonotonicTime;
 
     use super::*;
+    use crate::start_files::StartFiles;
 
     const TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -17,10 +17,9 @@ use slotsim_supervisor::GenerationId;
 use crate::options::DeploymentChanges;
 use crate::remote::{Launcher, is_extracted, list_admitted_hosts};
 use crate::stale_hosts::{record_stale_hosts, release_hosts_with_children};
+use crate::start_backup::{BACKUP_FILE, remove_file};
 use crate::takeover::add_joined_hosts;
 
-/// It exists from the first change of a start file until the admission or the restore.
-const BACKUP_FILE: &str = "start-files.json";
 /// The backup has the keys of `bundle.json`.
 const BACKUP_MODE: u32 = 0o600;
 
@@ -79,10 +78,6 @@ impl StartFiles {
             BACKUP_MODE,
         )
         .with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    pub fn has_backup(layout: &Layout) -> bool {
-        layout.get_root().join(BACKUP_FILE).exists()
     }
 
     pub fn remove_backup(layout: &Layout) -> Result<()> {
@@ -180,11 +175,4 @@ fn restore_copy(path: &Path, copy: &FileCopy) -> Result<()> {
         FileCopy::Absent => remove_file(path),
         FileCopy::Foreign => Ok(()),
     }
-}
-
-pub fn remove_file(path: &Path) -> Result<()> {
-    if path.exists() {
-        fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
-    }
-    Ok(())
 }
