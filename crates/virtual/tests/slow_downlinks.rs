@@ -373,3 +373,44 @@ fn payloads_stay_available_if_a_delay_begins_during_a_retrieval() {
 fn payloads_stay_available_on_a_very_slow_downlink_under_a_long_delay() {
     (1..=12).for_each(|seed| assert_retrievals_succeed(&format_late_delay_scenario(seed, "500kbit/s", "300ms")));
 }
+
+/// In slots 3 to 18, four validators have a slow `downlink`, and every link has a delay of 300 ms and `loss`.
+fn format_loss_scenario(seed: u64, network: &str, downlink: &str, loss: &str) -> String {
+    format!(
+        "seed = {seed}\nslots = 30\nvalidators.count = 13\nbuilders = {{ count = 4, win_shares = [] }}
+        payload.size = '2MB'\nnetwork = {{ {network} }}
+        faults = [
+            {{ kind = 'bandwidth', slots = '3-18', validators = '0-3', downlink = '{downlink}' }},
+            {{ kind = 'loss', slots = '3-18', amount = '{loss}' }},
+            {{ kind = 'delay', slots = '3-18', amount = '300ms' }},
+        ]"
+    )
+}
+
+const SEGMENTED_NETWORK: &str = "gossip = 'segmented'";
+const UNPACED_WHOLE_NETWORK: &str = "gossip = 'whole', mesh.pace_forwards = false";
+
+/// The control of the next two tests.
+#[test]
+fn payloads_stay_available_on_slow_downlinks_without_packet_loss() {
+    assert_retrievals_succeed(&format_loss_scenario(1, SEGMENTED_NETWORK, "1200kbit/s", "0%"));
+    assert_retrievals_succeed(&format_loss_scenario(1, UNPACED_WHOLE_NETWORK, "700kbit/s", "0%"));
+}
+
+/// The link carries 14.4 MB in 8 slots. See journal/bugs/gossip-and-links/tpush-loss-starves-parts.md.
+#[test]
+#[should_panic(expected = "retrievals fail")]
+fn payloads_stay_available_on_slow_downlinks_with_packet_loss() {
+    for seed in 1..=12 {
+        assert_retrievals_succeed(&format_loss_scenario(seed, SEGMENTED_NETWORK, "1200kbit/s", "10%"));
+    }
+}
+
+/// The link carries 8.4 MB in 8 slots. See journal/bugs/gossip-and-links/tpush-unpaced-parts-fail-under-loss.md.
+#[test]
+#[should_panic(expected = "retrievals fail")]
+fn payloads_stay_available_with_packet_loss_under_unpaced_whole_gossip() {
+    for seed in 1..=16 {
+        assert_retrievals_succeed(&format_loss_scenario(seed, UNPACED_WHOLE_NETWORK, "700kbit/s", "10%"));
+    }
+}

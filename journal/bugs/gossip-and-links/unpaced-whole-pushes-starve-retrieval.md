@@ -29,5 +29,7 @@ Each cell has the runs that violate availability, and the proven blocks of all r
 | None, with 4 of 13 down and a delay | 0; 1,175 | 0; 1,175 |
 
 **Cost.** The rows of unpaced `whole` runs with an overdue retrieval change. Parts take bandwidth from gossip, so the overloaded runs above prove up to 6% fewer blocks.
+With slower uplinks, they [cost up to 31% of the blocks](tpush-unpaced-parts-cost-blocks.md). With packet loss and a delay, they [can fail retrievals](tpush-unpaced-parts-fail-under-loss.md) that succeeded before.
+In 896 random scenarios of slow links, the fix removed the violations of 50 runs and added violations to 3.
 
 **Test.** `parts_overtake_the_pushes_of_unpaced_whole_gossip` fails without the fix.
