@@ -33,7 +33,7 @@ The release of 0.6.0 (95ea3d63) reproduced the earlier figures of the first five
 
 ## Studies that were repeated in part
 
-There was no time for all their points, so their plots are still from 0.6.0.
+There was no time for all their points, so their plots stayed those of 0.6.0 until [the second rerun](#the-second-rerun).
 
 | Study | Points that ran | Result |
 |---|---|---|
@@ -48,3 +48,27 @@ The payloads of 8 and 16 MB did not run. They overload the links, so they are th
 
 78e01364 changed the repair of stripes beside large proofs after this rerun. With a release build of de790e60, which contains it, the studies of the proof systems and of the throughput
 have the same `means.csv` apart from the CPU time, and `arrivals.parquet` is the same. The other studies with proofs of 300 kB, such as those of the deadline, the network and the heavy tail, were not repeated with it, nor was the overload.
+
+## The second rerun
+
+A model then reran every command with a release build of a5066292, the last commit that changes the rows of runs that are not forks. The guide has
+these results. We did not isolate which fix moved which figure.
+
+| Study | Figure | Before | a5066292 |
+|---|---|---|---|
+| Overload | Lost slots and no-ops of the arm `overload` | 1, 0 | 0, 1 |
+| Overload | No-ops of the arm `both` | 22 | 18 |
+| Voting rules | Slots that `frozen-only` loses to prover-killers at 100 and 125 ms | 5.8, 1.3% (0.6.0) | 5.0, 0.3% |
+| Voting rules | Slots that it loses at 125 ms in `split 0%` and `split 80%` | 4.8, 19.7% (0.6.0) | 5.0, 19.5% |
+| Voting rules | Late proofs that `view-merge-unsigned` accepts at 125 ms in `split 0%` | 4.8% (0.6.0) | 5.0% |
+| Payload modes | Proven blocks of an honest builder under `whole` at 8 MB | 98.3% (0.6.0) | 98.7% |
+
+**One conclusion became weaker.** The guide said that only the overload and the attack together make no-ops. The overload alone now makes one, in slot 17 of seed 102.
+
+The guide also said that `committee` does as well as `view-merge`. That holds for lost slots and late proofs, but `committee` turns 57% of the even splits into no-ops,
+as it did in 0.6.0. The guide now says so.
+
+Every other figure of the guide is the same, and `view-merge` still loses no slot in 2,400 attacks. All plots except that of the payload modes were exported again,
+with the SVG button of each report in a window 1,280 pixels wide. Only the two of the voting rules differ in more than the version and the build.
+
+The nine runs of `whole` at 16 MB did not finish in time, so that result and the plot of the payload modes are still from 0.6.0. The other 126 runs of that study finished.
