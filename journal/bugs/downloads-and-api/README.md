@@ -39,6 +39,7 @@
 - [Downloads timed out after an outage had ended](t4clients-download-backoff-outlasts-outage.md)
 - [A download from a lost host never timed out](t4clients-download-from-lost-host-never-times-out.md)
 - [On the wall clock, a cut-off node called valid records another history](t4clients-wall-cut-off-node-lists-old-generations.md)
+- [On the wall clock, a host with a stalled disk listed old generations](tapi-wall-stalled-disk-lists-old-generations.md)
 - [Downloads timed out while a third of 1,000 validators were silent](tclient3-silent-third-times-out-downloads.md)
 - [The reported time decreased at the start of a replay](time-decreases-at-a-replay.md)
 - [A builder that waited for its prover lost a client's notification](unreleased-lost-client-notification.md)

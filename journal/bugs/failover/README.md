@@ -1,5 +1,6 @@
 # Bugs: failover
 
+- [A store that was restored after an admission could lack flushes and count as valid](admission-forgets-journaled-flushes.md)
 - [The old process of a moved node reported an old run time](clients-lost-host-serves-old-run-time.md)
 - [A disk of the coordinator that hung during the start or the final check had no timeout](coordinator-disk-hang-without-timeout.md)
 - [A machine that could not reach one host joined and was lost again and again](cut-off-machine-joins-repeatedly.md)
@@ -25,6 +26,7 @@
 - [A repeated `host --join` admitted one address twice](history-repeated-join-false-rollback.md)
 - [A replaced coordinator stopped a host that restarted](history-replaced-coordinator-stops-restarted-host.md)
 - [The restart of any host renewed the timeout of a standby](host-restart-renews-standby-timeout.md)
+- [A launched host that exited during the start was not launched again](host-that-exits-during-start-is-not-launched.md)
 - [The loss of one of three hosts stopped the run while another host had no nodes](host-without-nodes-disables-spare-shards.md)
 - [`resume --bundle` could not start a host that had joined since the bundle was copied](hosts-bundle-predates-replaced-host.md)
 - [The loss of one of three hosts stopped the run during a `crash` fault](hosts-crash-fault-defeats-failover.md)
@@ -48,6 +50,7 @@
 - [A coordinator that had been stopped ended a healthy run](hosts-stopped-coordinator-ends-wall-run.md)
 - [A hung disk under the checker held the run for ever](known-checker-wait-no-timeout.md)
 - [The final check waited for ever if the coordinator's large packets to one host were lost](large-packets-from-coordinator-hang-run.md)
+- [A later join reset the logged address of a moved host](later-join-resets-moved-address.md)
 - [After a restore from before its join, a machine never joined again](launch-join-after-restore-never-joins.md)
 - [`--ssh` started no host whose login shell is tcsh](launch-ssh-fails-with-csh.md)
 - [`resume --bundle --ssh` did not start a host that had joined on another machine](launch-ssh-takeover-omits-joined-machine.md)
@@ -61,6 +64,7 @@
 - [The nodes of a lost host counted as down before their loss](lost-host-counts-as-down-early.md)
 - [`resume --lost-hosts` forked a run whose coordinator was still at work](lost-hosts-beside-a-running-coordinator.md)
 - [With unequal stakes, the loss of one of three hosts stopped a run without faults](model-placement-ignores-stake.md)
+- [`resume --bundle` with an older bundle missed joined hosts that were running](older-bundle-hides-running-hosts.md)
 - [`resume --bundle --ssh` failed if one machine was lost or had left](operator-bundle-ssh-needs-lost-machine.md)
 - [A host with another build silently disabled checkpoints](operator-host-of-another-build-disables-checkpoints.md)
 - [`--lost-hosts` accepted the loss of every remaining host](operator-lost-hosts-after-failover.md)
@@ -85,13 +89,21 @@
 - [Under `skip-absent`, a candidate yielded to an old heartbeat](stale-heartbeat.md)
 - [A stall that ended with a replay was not listed](stall-before-a-replay-not-listed.md)
 - [A stalled second coordinator found no majority among intact hosts](stalled-coordinator-finds-no-majority.md)
+- [A standby exited at the directory of a suspended coordinator](standby-exits-at-locked-directory.md)
+- [A standby exited with 0 beside hosts that had restarted at different times](standby-exits-beside-restarted-hosts.md)
 - [A standby took restarted hosts for silent](standby-ignores-restarted-hosts.md)
+- [A standby missed the move of a joined host](standby-misses-moved-hosts.md)
 - [A standby took over a run that was complete](standby-takes-over-a-complete-run.md)
 - [A test interrupted a standby before its takeover was recorded](standby-test-interrupts-the-takeover.md)
+- [A standby that no host had answered exited with 0](standby-without-hosts-exits-with-0.md)
 - [A node that could not start disturbed the run](storage-deleted-cache-file-disturbs-run.md)
 - [A test failed because the kernel continued its stopped host](test-host-continued-by-the-kernel.md)
 - [The supervisor's padding saturated a slow link, and stopped a run without a fault](tlast-padding-saturates-slow-link.md)
 - [The nodes of a host that had just left counted as lost disks](tmoves-departed-host-counts-as-lost-disks.md)
 - [Nodes that returned from a planned move lacked the shards and votes of its replay](tmoves-reversed-move-loses-shards.md)
+- [One store without the last checkpoint prevented an admission](treplay-old-store-prevents-admission.md)
+- [A moved store counted as unrepaired after its rebuild](treplay-pending-rebuild-counts-as-unrepaired.md)
+- [A store counted as having a replay that its event log lacked](treplay-store-has-replay-before-event-log.md)
 - [The job of a cancelled replay made nodes write the next one](trev-cancelled-job-writes-later-replay.md)
 - [A refusal did not say that the earlier build can continue the run](trev-unfinished-replay-names-wrong-remedy.md)
+- [A store counted as having a replay that was only in the page cache](unsynced-store-counts-as-replayed.md)

@@ -5,6 +5,7 @@
 - [A `clock-offset` counted as a delay](clock-offset-counted-as-delay.md)
 - [A clock over a slot behind counted as a delay of samples](clock-over-a-slot-behind-counts-as-delay.md)
 - [A slot that was lost before any clock fault had the cause `clocks-differ`](clock-steps-dropped-during-stall.md)
+- [The analysis of a stall with recurring clock steps took quadratic time](clock-steps-take-quadratic-time.md)
 - [A builder that won more often than in its pilots bid far above its chance](congested-builder-overbids.md)
 - [With late whole payloads, the proving budget was the whole slot](core-pilot-budget-exceeds-deadline.md)
 - [Under `whole` gossip, the estimated delivery of a proof had no latency](core-rational-whole-gossip-no-latency.md)
@@ -15,6 +16,7 @@
 - [The correction of a slow clock counted as a delay of samples](corrected-slow-clock-counts-as-delay.md)
 - [Under packet loss, the default decision time varied widely with the seed](decision-time-varies-with-seed.md)
 - [Delays and the figures of `nodes.csv` differed from values derived from traces](delays-and-node-figures-biased.md)
+- [`duplicate_bytes` exceeded `bytes` in a row](duplicate-bytes-exceed-bytes.md)
 - [Views that preceded the payload had the reason `payload-evicted`](early-views-called-eviction.md)
 - [The manual implied that an empty slot has `payload_bytes`](empty-rows-lack-declared-terms.md)
 - [`explain` omitted a known median](explain-omits-median.md)

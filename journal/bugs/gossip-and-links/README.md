@@ -1,5 +1,6 @@
 # Bugs: gossip and links
 
+- [Under `announced` gossip, a payload reaches only two faulty validators](announced-publisher-has-small-mesh.md)
 - [The backlog of a slow link outlasted its fault](backlog-outlasts-bandwidth-fault.md)
 - [A few control messages lowered BBR's bandwidth estimate](bbr-estimate-collapses.md)
 - [A restarted builder's payloads stayed late until the subscriptions were renewed](builder-restart-stale-subscription.md)
@@ -39,8 +40,12 @@
 - [A builder deferred the repair of a lost chunk behind its large proof](tproto-deferred-repair-waits-behind-proof.md)
 - [Under `whole`, a downlink kept the rate of a `bandwidth` fault for many slots after its end](tproto-fair-queue-outlasts-bandwidth-fault.md)
 - [A long round trip limited a retrieval like a congested holder](tproto-retrieval-throttled-by-round-trip.md)
+- [Packet loss and a short delay fail retrievals on a slow downlink](tpush-loss-starves-parts.md)
+- [Under unpaced `whole` gossip, parts cost up to a third of the blocks on slow uplinks](tpush-unpaced-parts-cost-blocks.md)
+- [Under unpaced `whole` gossip, parts fail more retrievals under packet loss](tpush-unpaced-parts-fail-under-loss.md)
 - [A delay that began during a retrieval kept its window at the minimum](tretr-delay-after-first-part-starves-retrieval.md)
 - [Repairs ahead of a builder's backlog made its proofs late](tretr-repair-budget-sustains-noops.md)
+- [Under unpaced `whole` gossip, retrievals failed on links that could carry them](unpaced-whole-pushes-starve-retrieval.md)
 - [Runs on a real network had invalid timing](unreleased-real-network-timing.md)
 - [A validator whose mesh peers were all down missed two payloads](validator-mesh-down.md)
 - [A withheld payload made the next honest block a no-op beside crashed roots](withheld-payload-ends-subscriptions.md)

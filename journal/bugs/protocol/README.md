@@ -1,6 +1,6 @@
 # Bugs: protocol
 
-- [Half of a group lacked a large proof, and the builder did not answer](acknowledging-relay-blocks-backup-relays.md)
+- [Half of a group lacks a large proof, and the builder does not answer](acknowledging-relay-blocks-backup-relays.md)
 - [A proposer verified the same evidence for every bid, and missed the only `proven` one](bid-evidence-verified-repeatedly.md)
 - [A block waited behind its proposer's shards and missed the prevote deadline](block-queued-behind-shard.md)
 - [A builder with a slow downlink never regained its state](builder-never-recovers-on-slow-downlink.md)
@@ -19,6 +19,8 @@
 - [A withheld payload halted the chain under the rules without evidence](core-withheld-payload-permanent-halt.md)
 - [Two failed relays kept a proof from their group until after the deadline](crashes-delay-proof.md)
 - [A healthy first candidate yielded its slot to a slow one](demoted-proposer-yields-to-slow-candidate.md)
+- [Duplicate proofs filled a builder's uplink](duplicate-proofs-fill-uplink.md)
+- [The builder drops a backup relay's query that closely follows a large proof](early-backup-query-is-dropped.md)
 - [Early samples and a colluding bidder emptied the next slot](early-samples-and-a-colluding-bidder.md)
 - [A withheld proof costs a slot beside false observers and a slow validator (open)](evidence-follows-proposal.md)
 - [A withheld payload cost a slot beside false observers and a slow validator](false-observers-lack-shards.md)
@@ -33,6 +35,7 @@
 - [A live pause grew memory without limit](known-paused-node-memory.md)
 - [Under `sampling`, a withholding builder and a lying third cost the next slot](known-sampling-withholder-costs-successor.md)
 - [`on-demand-volatile` dropped a timely proof after a crash](known-volatile-views-drop-proof.md)
+- [A late certificate of an equivocated block empties an honest slot](late-certificate-of-twin-empties-slot.md)
 - [A late `noop` bid overtook its `proven` bid, more often on the live engine](late-noop-bid-overtakes-proven-bid.md)
 - [A `late` proposer lacked the shard for its own `proven` block](late-proposer-lacks-shard.md)
 - [`block_received_count` was below the number of frozen views (no bug)](lead-block-received-count-below-frozen-views.md)
@@ -47,6 +50,7 @@
 - [Snapshots got no certificate while many small validators were down](model-snapshot-collector-ignores-stake.md)
 - [A proposer with a late payload took a `noop` bid that had overtaken its `proven` bid](noop-bid-overtakes-at-late-proposer.md)
 - [Under a weaker rule, `omit-proof` can empty six slots of honest proposers in a row](omit-proof-empties-every-second-slot.md)
+- [One honest `late` member makes a block a no-op under `committee`](one-late-member-vetoes-committee.md)
 - [A healthy validator skipped a snapshot and was no longer ready](overlapping-snapshot-windows.md)
 - [A Byzantine observation hid an accepted late proof](paused-equivocator-restores-view.md)
 - [Proposers waited in every slot for evidence that a committee could not form](proposer-waits-for-absent-committee.md)
@@ -72,14 +76,15 @@
 - [A lying third and a slow validator vetoed the block of a sole builder](sole-builder-vetoed.md)
 - [Under `whole` gossip, a block waited behind a payload of the slot before last](stale-payload-delays-block.md)
 - [A stalled download kept a validator from later snapshots](stalled-download-blocks-snapshots.md)
+- [Paused proposers under `skip-absent` make a virtual run 30 times slower](t4core-skip-absent-pause-slows-virtual-run.md)
 - [`no-forward` on the fastest fifth makes honest blocks with very large proofs no-ops (partly open)](tcore-no-forward-large-proofs.md)
 - [`thirds --seed 4` resumes finality after 7 slots](thirds-seed-4.md)
 - [An honest block became a no-op while its `timely` observations were outstanding](timely-observations-miss-proposal.md)
 - [A proposer that got the parent block late never asked for its large proof](tlogs-no-forward-empties-honest-slot.md)
-- [Two fuzz seeds lose an honest block](two-fuzz-seeds-fail.md)
 - [A validator that was down across a `resume` stood in for missing votes](unreleased-down-validator-stays-unobserved.md)
 - [The checker took an unflushed record for a rollback](unreleased-earlier-record-after-vote.md)
 - [A certificate that one validator held cost the next slot](unreleased-head-certificate.md)
 - [No evidence formed beside a lying third and a slow validator](unreleased-no-evidence-forms.md)
+- [A proposer waited for a bid that could not come, and its slot was empty](useless-wait-empties-slots.md)
 - [The chain halted under `view-merge` after the builders had evicted the head's payload](view-merge-evicted-payload-halt.md)
 - [Three ways in which the weaker rules lost an honest block](weaker-rules-lose-honest-blocks.md)

@@ -44,6 +44,7 @@
 - [One fast clock hid the payload delay of another validator](restore-fast-clock-hides-other-validator-delay.md)
 - [A host did not wait for the ports of its killed processes](restore-killed-process-holds-port.md)
 - [A run of 0.2.0 could not be resumed after an early power loss](restore-unwritten-evidence.md)
+- [After two killed `resume` commands, each further one waited 30 s and exited with 2](restore-waits-for-shared-host.md)
 - [`diff` understated the traffic and profit of an interrupted run](results-diff-interrupted-run-per-slot-metrics.md)
 - [After two interrupts and a kill, a traced live run reported a changed `arrivals.csv`](results-resume-false-changed-arrivals.md)
 - [`resume` refused a run whose clocks had been ahead](results-resume-refuses-clocks-ahead.md)

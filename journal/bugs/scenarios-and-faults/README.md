@@ -25,3 +25,5 @@
 - [A proven slot had the reason `split-view` and no `timely` view](split-view-without-timely-view.md)
 - [A fork omitted a new fault with a `duration` and no `slots`](t4core-fork-drops-fault-with-duration.md)
 - [A `relay_timeout` of 1 us made a run very slow](tiny-relay-timeout.md)
+- [A fork omitted a new fault that was listed before another of its kind](tstudy-fork-new-fault-taken-for-changed.md)
+- [A fork started a fault in progress again if it removed an earlier one of that kind](tstudy-fork-restarts-fault-in-progress.md)

@@ -20,6 +20,7 @@
 - [A power loss kept an injected disk fault and erased its record](operator-power-loss-after-disk-fault.md)
 - [A validator stayed ready while its damaged shards were rebuilt](ready-while-damaged-shards-are-rebuilt.md)
 - [A rebuild ignored damage in the range that it was writing](rebuild-drops-damage-in-its-range.md)
+- [A run whose `working-directory/` was created again wrote no more checkpoints](recreated-working-directory-stops-checkpoints.md)
 - [A replaced snapshot was reported as a lost payload](replaced-snapshot-reported-as-lost.md)
 - [A run whose directory was deleted overwrote the next run at that path](results-stale-run-overwrites-results.md)
 - [A truncated event log of a crashed node disturbed the run](results-truncated-log-of-crashed-node.md)

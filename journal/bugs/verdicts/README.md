@@ -66,6 +66,7 @@
 - [A host that had returned still excused lost payloads](storage-returned-host-excuses-lost-payloads.md)
 - [On several hosts, a truncated or deleted event log gave a false violation of order](storage-truncated-event-log-false-gap.md)
 - [On the wall clock, clients' downloads can make a run report a violation](t4clients-downloads-cause-availability-violation.md)
+- [Availability held on the wall clock although a late checker had made no retrieval](tapi-wall-lagging-checker-passes-without-retrievals.md)
 - [A run on the wall clock with a killed node continued for up to 15 further slots](tcore2-wall-run-continues-after-kill.md)
 - [A late audit omitted a payload that was lost at the end of its retention](tinputs-bundle-hides-expiring-lost-payload.md)
 - [A violation counted the coordinator's downloads against a modelled downlink](tretr-probe-downloads-count-against-downlink.md)
