@@ -2,7 +2,7 @@
 
 use super::{FaultSettings, timing::FaultTiming};
 use crate::resolver::{FaultContext, Resolver};
-use crate::{FaultKind, definition::Scope, fault::Fault, node_condition::NodeCondition};
+use crate::{FaultKind, definition::Scope, fault::Fault};
 use slotsim_link::{NetworkEffect, NetworkRule};
 use slotsim_types::{Nanos, NodeId, ProtocolTime, Slot};
 use slotsim_values::error::{SettingError, SettingResult};
@@ -25,6 +25,8 @@ pub(super) struct FaultEntry {
     median_cost: f64,
     /// The offset that a `clock-drift` had reached when a fork replaced it with this entry.
     pub inherited_clock_offset: Nanos,
+    /// Whether the fork that added this entry changed a fault of its source into it.
+    pub is_replacement: bool,
 }
 
 /// A fault with the nodes of one draw.
@@ -75,6 +77,7 @@ impl FaultEntry {
             has_random_recipients: false,
             median_cost,
             inherited_clock_offset: 0,
+            is_replacement: false,
         };
         let effect = entry.resolve_effect(context, 0)?;
         entry.has_random_recipients = effect.has_random_recipients;
@@ -176,28 +179,6 @@ impl FaultEntry {
         let members = fault.get_coalition().map(|coalition| coalition.members.clone());
         let nodes = seed.map(|seed| resolver.select_nodes(seed)).transpose()?.or(members);
         Ok(Effect { fault, nodes, has_random_recipients: resolver.has_random_recipients.get() })
-    }
-
-    /// Continues the offset of the one of `earlier_drifts` that this `clock-drift` replaces at its fork, and removes that one.
-    /// It is in progress at the fork, and has the same first slot or the same nodes.
-    pub fn inherit_clock_offset(&mut self, earlier_drifts: &mut Vec<&FaultEntry>, context: &FaultContext) {
-        let fork_slot = Slot(self.timing.configured_slots.start);
-        let resolve_last_effect = |fault: &FaultEntry| fault.resolve_effect(context, (fork_slot - 1).0).ok();
-        let nodes = resolve_last_effect(self).and_then(|effect| effect.nodes);
-        let find_replaced = |(index, earlier): (usize, &&FaultEntry)| {
-            let end_time = earlier.get_active_times(fork_slot - 1)?.end;
-            let effect = resolve_last_effect(earlier)?;
-            (end_time == context.config.get_slot_start(fork_slot)
-                && (earlier.timing.seed == self.timing.seed || effect.nodes == nodes))
-                .then_some((index, effect))
-        };
-        let candidates = earlier_drifts.iter().enumerate().filter_map(find_replaced);
-        if let Some((index, effect)) = candidates.min_by_key(|(_, effect)| effect.nodes != nodes) {
-            let mut condition = NodeCondition::default();
-            effect.fault.change_node_condition(&mut condition, 1);
-            self.inherited_clock_offset = condition.clock_offset;
-            earlier_drifts.remove(index);
-        }
     }
 
     /// Returns whether `earlier` has the same kind, first slot and selection of nodes.

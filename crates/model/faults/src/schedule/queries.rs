@@ -1,7 +1,7 @@
 //! The faults of a run, and the queries that engines and wrappers make.
 
 use super::entry::{Effect, FaultEntry};
-use super::fork_windows::set_min_window_slots;
+use super::fork_windows::inherit_from_replaced_faults;
 use super::slot_cache::{Occurrence, ResolvedSlot, SlotCache};
 use super::{FaultChange, FaultCommand, FaultSettings, LocalFaults};
 use crate::{ActiveFaults, BuilderFaults, FaultContext, FaultKind, definition::Scope, node_condition::NodeCondition};
@@ -72,11 +72,10 @@ impl FaultSchedule {
 
     /// Returns the kind of each fault that the fork at `slot` adds, and that ends before that slot.
     pub fn list_ended_new_faults(&self, slot: Slot) -> Vec<FaultKind> {
-        let earlier_faults = self.faults.iter().filter(|fault| fault.timing.configured_slots.start < slot.0);
         let is_ended_and_new = |fault: &&FaultEntry| {
             fault.timing.configured_slots.start == slot.0
                 && fault.timing.has_ended_before(slot)
-                && !earlier_faults.clone().any(|earlier| fault.is_version_of(earlier))
+                && !fault.is_replacement
         };
         self.faults.iter().filter(is_ended_and_new).map(|fault| fault.kind).collect()
     }
@@ -87,20 +86,17 @@ impl FaultSchedule {
         let mut changed_faults = Vec::new();
         for fault in &mut self.faults {
             if let Some(index) = removed_faults.iter().position(|earlier| fault.is_continuation_of(earlier)) {
-                let FaultEntry { timing, inherited_clock_offset, .. } = removed_faults.remove(index);
+                let FaultEntry { timing, inherited_clock_offset, is_replacement, .. } = removed_faults.remove(index);
                 fault.timing.configured_slots.start = timing.configured_slots.start;
                 fault.timing.min_window_slot = timing.min_window_slot;
                 fault.inherited_clock_offset = inherited_clock_offset;
+                fault.is_replacement = is_replacement;
             } else {
                 fault.timing.configured_slots.start = slot.0;
                 changed_faults.push(fault);
             }
         }
-        set_min_window_slots(&mut changed_faults, &removed_faults, slot, &self.context);
-        let mut drifts = Vec::from_iter(removed_faults.iter().filter(|fault| fault.kind == FaultKind::ClockDrift));
-        for fault in changed_faults.into_iter().filter(|fault| fault.kind == FaultKind::ClockDrift) {
-            fault.inherit_clock_offset(&mut drifts, &self.context);
-        }
+        inherit_from_replaced_faults(changed_faults, &removed_faults, slot, &self.context);
         for FaultEntry { timing, .. } in &mut removed_faults {
             timing.configured_slots.end = timing.configured_slots.end.min(slot.0).min(self.context.slot_count + 1);
         }

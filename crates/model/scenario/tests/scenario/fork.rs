@@ -186,6 +186,17 @@ fn format_offset_faults(keys: &[&str]) -> String {
     format!("faults=[{}]", faults.join(","))
 }
 
+/// Checks a fork at slot 20, and forks of it that change no fault.
+fn assert_offset_ranges(source_keys: &[&str], fork_keys: &[&str], expected: &[(i64, i64)]) {
+    let source = parse_text(TEXT, &[&format_offset_faults(source_keys)]).unwrap();
+    let fork = fork_scenario(&source, 20, &[&format_offset_faults(fork_keys)]).unwrap();
+    assert_eq!(list_offset_ranges(&fork), expected, "{source_keys:?} {fork_keys:?}");
+    for slot in [15, 21, 40] {
+        let second_fork = fork_scenario(&fork, slot, &["prover.cost=1s"]).unwrap();
+        assert_eq!(list_offset_ranges(&second_fork), expected, "{source_keys:?} {fork_keys:?} {slot}");
+    }
+}
+
 #[test]
 fn new_fault_without_slots_starts_at_the_fork() {
     let short = "validators='0-1',duration='3s'";
@@ -217,14 +228,57 @@ fn new_fault_without_slots_starts_at_the_fork() {
             &[(20, 25)],
         ),
     ] {
-        let source = parse_text(TEXT, &[&format_offset_faults(source_keys)]).unwrap();
-        let fork = fork_scenario(&source, 20, &[&format_offset_faults(fork_keys)]).unwrap();
-        assert_eq!(list_offset_ranges(&fork), expected, "{source_keys:?} {fork_keys:?}");
-        for slot in [15, 21, 40] {
-            let second_fork = fork_scenario(&fork, slot, &["prover.cost=1s"]).unwrap();
-            assert_eq!(list_offset_ranges(&second_fork), expected, "{source_keys:?} {fork_keys:?} {slot}");
-        }
+        assert_offset_ranges(source_keys, fork_keys, expected);
     }
+}
+
+#[test]
+fn new_fault_does_not_take_the_start_of_a_listed_fault_with_slots() {
+    let (old, new) = ("validators='5',slots='1-30'", "validators='0-1',duration='36s'");
+    for fork_keys in [[new, old], [old, new], [new, "validators='5',slots='1-35'"]] {
+        assert_offset_ranges(&[old], &fork_keys, &[(40, 100)]);
+    }
+}
+
+#[test]
+fn changed_faults_with_the_same_nodes_keep_their_own_starts() {
+    let [ended, in_progress, short, long] =
+        ["3s", "36s", "2400ms", "42s"].map(|duration| format!("validators='0-1',duration='{duration}'"));
+    assert_offset_ranges(&[&ended, &in_progress], &[&short, &long], &[(2, 72)]);
+    assert_offset_ranges(&[&ended, &in_progress], &[&long, &short], &[(2, 72)]);
+    // The first one starts again, and the second one ends.
+    assert_offset_ranges(&[&ended, &in_progress], &[&short, "validators='0-1',duration='6s'"], &[(2, 44)]);
+}
+
+#[test]
+fn changed_fault_that_ended_exactly_at_the_fork_starts_again_unless_it_is_extended() {
+    let ended = "validators='0-1',duration='22800ms'";
+    assert_offset_ranges(&[ended], &["validators='0-1',duration='3s'"], &[(2, 45)]);
+    assert_offset_ranges(&[ended], &["validators='0-1',duration='36s'"], &[(2, 62)]);
+    assert_offset_ranges(&["validators='5',duration='3s'", ended], &[ended], &[(2, 40)]);
+}
+
+#[test]
+fn new_clock_drift_does_not_take_the_offset_of_a_listed_one() {
+    let old = "{kind='clock-drift',validators='0',amount='20ms'}";
+    let changed = "{kind='clock-drift',validators='0',amount='10ms'}";
+    let new = "{kind='clock-drift',validators='5',amount='1ms'}";
+    let source = parse_text(TEXT, &[&format!("faults=[{old}]")]).unwrap();
+    for (faults, expected) in [([new, old], [400, 1]), ([old, new], [400, 1]), ([new, changed], [390, 1])] {
+        let fork = fork_scenario(&source, 20, &[&format!("faults=[{}]", faults.join(","))]).unwrap();
+        let time = ProtocolTime::from_nanos(20 * SLOT_DURATION);
+        let offsets = [0, 5]
+            .map(|node| fork.get_fault_schedule().get_local_faults(NodeId(node), time).clock_offset / MILLISECOND);
+        assert_eq!(offsets, expected, "{faults:?}");
+    }
+}
+
+#[test]
+fn lists_an_ended_new_fault_with_the_nodes_of_an_unchanged_one() {
+    let old = "validators='5',slots='5-30'";
+    let source = parse_text(TEXT, &[&format_offset_faults(&[old])]).unwrap();
+    let fork = fork_scenario(&source, 20, &[&format_offset_faults(&[old, "validators='5',slots='5-19'"])]).unwrap();
+    assert_eq!(fork.get_fault_schedule().list_ended_new_faults(Slot(20)).len(), 1);
 }
 
 #[test]
