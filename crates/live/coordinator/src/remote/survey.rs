@@ -48,13 +48,18 @@ pub fn list_running_hosts(cluster: &ClusterSettings) -> Vec<HostIndex> {
     call_hosts(cluster, is_running).into_iter().enumerate().filter(|it| it.1).map(|(index, _)| index).collect()
 }
 
-/// Returns `None` unless the host is admitted.
-fn request_joined_hosts(mut client: Client) -> Option<Vec<JoinedHost>> {
+/// Returns the joined hosts that the host knows, and whether it is admitted.
+fn request_known_hosts(client: &mut Client) -> Option<(Vec<JoinedHost>, bool)> {
     let build = slotsim_results::get_build_id().ok()?.to_string();
     let request = Request::Join(Json(JoinRequest { build, host: None, origin: None }));
     let (joined_hosts, _, members) = client.send_request::<Json<JoinResponse>>(&request).ok()?.0.ok()?;
     // Only an admitted host lists members.
-    (!members.is_empty()).then_some(joined_hosts)
+    Some((joined_hosts, !members.is_empty()))
+}
+
+/// Returns `None` unless the host is admitted.
+fn request_joined_hosts(mut client: Client) -> Option<Vec<JoinedHost>> {
+    request_known_hosts(&mut client).and_then(|(hosts, is_admitted)| is_admitted.then_some(hosts))
 }
 
 /// Returns whether every remaining host of `plan` neither answers nor refuses a connection, so that all may still be running.
@@ -102,6 +107,21 @@ fn send_first_plan(client: &mut Client, process_id: ProcessId, plan: &Plan) {
     _ = client.send_request::<Json<HostStatus>>(&Request::Status { update: Some((process_id, update)) });
 }
 
+/// Sends a standby's `plan` to a waiting host, with the addresses that this host knows. A host exits if its first plan has other
+/// addresses or another build, but the standby may be the outdated one, because a move precedes its generation.
+fn send_standby_plan(cluster: &ClusterSettings, client: &mut Client, status: &HostStatus, plan: &Plan) {
+    if plan.clock != ClockMode::Wall && status.build_id != plan.build_id {
+        return;
+    }
+    let Some((known_hosts, _)) = request_known_hosts(client) else { return };
+    // The host resolves duplicate addresses in the same way.
+    let host_cluster = ClusterSettings::new(cluster.key, cluster.coordinator_address, cluster.host_addresses.clone());
+    host_cluster.learn_hosts(&known_hosts);
+    host_cluster.learn_hosts(&plan.joined_hosts);
+    let plan = Plan { joined_hosts: host_cluster.list_joined_hosts(), host_addresses: Vec::new(), ..plan.clone() };
+    send_first_plan(client, status.process_id, &plan);
+}
+
 /// Sends `plan` to the process at the address of host `host_index`, which is another host, if it waits for its first plan. The
 /// process then finds that the addresses of its bundle are outdated, and exits.
 pub fn notify_outdated_host(cluster: &ClusterSettings, host_index: HostIndex, plan: &Plan) {
@@ -137,7 +157,7 @@ pub fn introduce_standby(cluster: &ClusterSettings, plan: &mut Plan, survey: &mu
         let status = request_status(&mut client).ok()?;
         has_host_answered.store(true, Ordering::Relaxed);
         if status.plan_version.0 == 0 && waiting_processes.contains(&status.process_id) {
-            send_first_plan(&mut client, status.process_id, plan);
+            send_standby_plan(cluster, &mut client, &status, plan);
         }
         Some((status, client))
     };
@@ -301,6 +321,46 @@ mod tests {
             let expected = create_host(expected_byte).address;
             assert_eq!((cluster.get_host_address(1), plan.joined_hosts[0].address), (Some(expected), expected));
         }
+    }
+
+    /// Returns the plans that a standby with `plan` sends in two polls to a waiting host that knows `known_hosts`.
+    fn collect_standby_plans(mut plan: Plan, known_hosts: Vec<JoinedHost>) -> Vec<Plan> {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let (address, (sender, plans)) = (listener.local_addr().unwrap(), std::sync::mpsc::channel());
+        let response = Json(JoinResponse::Ok((known_hosts, Vec::new(), Vec::new())));
+        let status = HostStatus { plan_version: (0, 0), is_admitted: false, generation: None, ..create_status(0) };
+        serve_requests(listener, key, None, move |request| {
+            match request {
+                Request::Join(_) => return Ok(borsh::to_vec(&response)?),
+                Request::Status { update: Some((_, update)) } => sender.send(update.0.plan.unwrap()).unwrap(),
+                _ => {}
+            }
+            Ok(borsh::to_vec(&Json(status.clone()))?)
+        });
+        let (cluster, mut survey) = (ClusterSettings::new(key, address, vec![address]), StandbySurvey::default());
+        (0..2).for_each(|_| assert!(introduce_standby(&cluster, &mut plan, &mut survey)));
+        plans.try_iter().collect()
+    }
+
+    #[test]
+    fn standby_sends_a_waiting_host_no_address_that_differs_from_its_own() {
+        let (moved_host, unknown_host) = (create_joined_host(1, 5), create_joined_host(2, 6));
+        let plan = Plan {
+            build_id: slotsim_results::get_build_id().ok(),
+            joined_hosts: vec![create_joined_host(1, 4), unknown_host.clone()],
+            host_addresses: vec![([127, 0, 0, 9], 1).into()],
+            ..Plan::default()
+        };
+        let [plan] = &collect_standby_plans(plan, vec![moved_host.clone()])[..] else { panic!("expected one plan") };
+        let addresses = Vec::from_iter(plan.joined_hosts.iter().map(|host| host.address));
+        assert_eq!(addresses, [moved_host.address, unknown_host.address]);
+        assert_eq!(plan.host_addresses, []);
+    }
+
+    #[test]
+    fn standby_sends_no_plan_to_a_waiting_host_of_another_build() {
+        assert_eq!(collect_standby_plans(Plan { build_id: None, ..Plan::default() }, Vec::new()).len(), 0);
+        assert_eq!(collect_standby_plans(Plan { clock: ClockMode::Wall, ..Plan::default() }, Vec::new()).len(), 1);
     }
 
     #[test]
