@@ -14,4 +14,5 @@ that had stopped. Those retrievals ended after the last slot, and stayed pending
 
 **Cost.** Slots that are checked that late get no retrieval, like those that `resume` checks after the end of a run. Their audits of the disks are unchanged.
 That first let availability [hold without any retrieval](tapi-wall-lagging-checker-passes-without-retrievals.md), whose fix replaced the test above.
+A second reading, by a model, found that the replacement accepts this bug's symptom. `lagging_check_starts_no_retrieval_shortly_before_the_hosts_stop` therefore tests the condition, and was seen to fail without it.
 A coordinator that stalls during a request until the nodes stop still leaves availability incomplete, because that request has no answer.

@@ -237,9 +237,8 @@ impl StreamingCheck {
             (plan.clock == ClockMode::Wall, plan.get_final_slot(&self.config, &self.options.scenario));
         // The last retrievals need time to end before the hosts stop, and a pending one must cause no further one.
         let end_slot = final_slot + if progress.have_nodes_caught_up { 0 } else { MAX_SETTLING_SLOTS / 2 };
-        // The hosts stop by the wall clock, however far the check lags.
-        let is_near_stop = probe.get_time() >= Some(self.config.get_slot_start(final_slot + MAX_PROBE_SETTLING_SLOTS));
-        if !is_wall_clock || (slot < end_slot && !is_near_stop) {
+        let clock_slot = probe.get_time().map(|time| self.config.get_slot_at(time));
+        if !is_wall_clock || can_start_wall_retrieval(slot, clock_slot, final_slot, end_slot) {
             (0..request_count).for_each(|_| probe.request_retrieval(progress.saved_slot));
         }
         if is_wall_clock {
@@ -320,6 +319,11 @@ impl StreamingCheck {
     }
 }
 
+/// The hosts stop by the wall clock, which is in `clock_slot`, however far `checked_slot` lags.
+fn can_start_wall_retrieval(checked_slot: Slot, clock_slot: Option<Slot>, final_slot: Slot, end_slot: Slot) -> bool {
+    checked_slot < end_slot && clock_slot < Some(final_slot + MAX_PROBE_SETTLING_SLOTS)
+}
+
 /// Writes incomplete results from the recording alone, which holds nothing that an abandoned read has returned.
 fn finish_recording(
     directory: &RunDirectory,
@@ -341,6 +345,14 @@ mod tests {
     use super::*;
     use slotsim_control::layout::Layout;
     use slotsim_control::setup::{create_genesis, parse_scenario};
+
+    #[test]
+    fn lagging_check_starts_no_retrieval_shortly_before_the_hosts_stop() {
+        let can_start =
+            |checked, clock: Option<u64>| can_start_wall_retrieval(Slot(checked), clock.map(Slot), Slot(20), Slot(20));
+        assert!(can_start(3, None) && can_start(3, Some(4)) && can_start(3, Some(40)));
+        assert!(!can_start(3, Some(41)) && !can_start(3, Some(100)) && !can_start(20, Some(21)));
+    }
 
     #[test]
     fn fault_that_damages_a_disk_waits_for_the_audits_before_it() {
