@@ -93,6 +93,7 @@
 - [A standby exited with 0 beside hosts that had restarted at different times](standby-exits-beside-restarted-hosts.md)
 - [A standby took restarted hosts for silent](standby-ignores-restarted-hosts.md)
 - [A standby missed the move of a joined host](standby-misses-moved-hosts.md)
+- [A standby's plan ended the hosts of a `resume` that moved a joined host](standby-plan-ends-moved-hosts.md)
 - [A standby took over a run that was complete](standby-takes-over-a-complete-run.md)
 - [A test interrupted a standby before its takeover was recorded](standby-test-interrupts-the-takeover.md)
 - [A standby that no host had answered exited with 0](standby-without-hosts-exits-with-0.md)

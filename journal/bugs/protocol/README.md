@@ -44,6 +44,7 @@
 - [The weaker rules drop timely proofs while validity holds](lead-weaker-rules-drop-timely-proofs.md)
 - [Leads about faults and results that needed no change of the code](leads-of-faults-and-results.md)
 - [Builders on lossy links delayed the recovery of the others](lossy-builders-delay-recovery.md)
+- [One fuzz seed with 913 validators takes minutes](many-small-aggregates-slow-virtual-run.md)
 - [A proven payload was lost, because its shards were no codeword](miscoded-payload-proven.md)
 - [A validator behind a failed relay missed the block or its proof](missed-block-lacks-proof.md)
 - [`no-forward` on the fastest fifth of the validators made every honest block a no-op](model-no-forward-makes-noops.md)
