@@ -62,13 +62,12 @@ these results. We did not isolate which fix moved which figure.
 | Voting rules | Slots that it loses at 125 ms in `split 0%` and `split 80%` | 4.8, 19.7% (0.6.0) | 5.0, 19.5% |
 | Voting rules | Late proofs that `view-merge-unsigned` accepts at 125 ms in `split 0%` | 4.8% (0.6.0) | 5.0% |
 | Payload modes | Proven blocks of an honest builder under `whole` at 8 MB | 98.3% (0.6.0) | 98.7% |
+| Payload modes | Proven blocks under `whole` at 16 MB, of an honest builder and of one that serves 20% | 53, 61% (0.6.0) | 50, 57% |
 
 **One conclusion became weaker.** The guide said that only the overload and the attack together make no-ops. The overload alone now makes one, in slot 17 of seed 102.
 
 The guide also said that `committee` does as well as `view-merge`. That holds for lost slots and late proofs, but `committee` turns 57% of the even splits into no-ops,
 as it did in 0.6.0. The guide now says so.
 
-Every other figure of the guide is the same, and `view-merge` still loses no slot in 2,400 attacks. All plots except that of the payload modes were exported again,
-with the SVG button of each report in a window 1,280 pixels wide. Only the two of the voting rules differ in more than the version and the build.
-
-The nine runs of `whole` at 16 MB did not finish in time, so that result and the plot of the payload modes are still from 0.6.0. The other 126 runs of that study finished.
+Every other figure of the guide is the same, and `view-merge` still loses no slot in 2,400 attacks. All plots were exported again,
+with the SVG button of each report in a window 1,280 pixels wide. Only those of the voting rules and the payload modes differ in more than the version and the build.
