@@ -25,6 +25,7 @@
 - [A proven slot had the reason `split-view` and no `timely` view](split-view-without-timely-view.md)
 - [A fork omitted a new fault with a `duration` and no `slots`](t4core-fork-drops-fault-with-duration.md)
 - [A `relay_timeout` of 1 us made a run very slow](tiny-relay-timeout.md)
+- [A `clock-drift` that ended exactly at a fork started again from its old offset](tlast-fork-restarted-drift-keeps-offset.md)
 - [A fork moved the offset of a clock drift to a new drift that was listed before it](tpush-fork-new-drift-takes-offset.md)
 - [A fork's new fault counted from slot 1 if it was listed before a fault with slots](tpush-fork-new-fault-takes-start-of-listed-fault.md)
 - [A fork omitted a changed fault that had ended exactly at the fork's slot](tpush-fork-omits-fault-that-ended-at-fork.md)

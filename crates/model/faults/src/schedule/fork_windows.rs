@@ -69,10 +69,11 @@ pub(super) fn inherit_from_replaced_faults(
             let Some(index) = candidates.iter().position(|earlier| is_replacement(fault, earlier)) else { return true };
             let earlier = candidates.remove(index);
             fault.is_replacement = true;
-            if is_in_progress(fault, earlier) || fault.settings == earlier.settings {
+            let was_in_progress = is_in_progress(fault, earlier);
+            if was_in_progress || fault.settings == earlier.settings {
                 fault.timing.min_window_slot = get_continued_window_slot(fault, earlier);
             }
-            if let Some(effect) = resolve_drift(earlier).filter(|_| is_active_until_fork(earlier)) {
+            if let Some(effect) = resolve_drift(earlier).filter(|_| was_in_progress) {
                 let mut condition = NodeCondition::default();
                 effect.fault.change_node_condition(&mut condition, 1);
                 fault.inherited_clock_offset = condition.clock_offset;

@@ -274,6 +274,18 @@ fn new_clock_drift_does_not_take_the_offset_of_a_listed_one() {
 }
 
 #[test]
+fn clock_drift_that_ended_at_the_fork_starts_again_without_its_offset() {
+    let source = parse_text(TEXT, &["faults=[{kind='clock-drift',validators='0',amount='20ms',duration='22800ms'}]"]);
+    let source = source.unwrap();
+    for (assignment, expected) in [("faults.0.amount=1ms", 1), ("faults.0.duration=30s", 400)] {
+        let fork = fork_scenario(&source, 20, &[assignment]).unwrap();
+        let faults =
+            fork.get_fault_schedule().get_local_faults(NodeId(0), ProtocolTime::from_nanos(20 * SLOT_DURATION));
+        assert_eq!(faults.clock_offset / MILLISECOND, expected, "{assignment}");
+    }
+}
+
+#[test]
 fn lists_an_ended_new_fault_with_the_nodes_of_an_unchanged_one() {
     let old = "validators='5',slots='5-30'";
     let source = parse_text(TEXT, &[&format_offset_faults(&[old])]).unwrap();
