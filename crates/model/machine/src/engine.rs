@@ -3,7 +3,7 @@
 use crate::calendar::FaultCalendar;
 use crate::damage::DiskDamage;
 use crate::event::{EventKind, PendingEvent};
-use slotsim_results::Measurement;
+use slotsim_recording::Measurement;
 use slotsim_types::{
     BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, ProtocolTime, Read, ReadResult, Snapshot,
     StoredState, Write,

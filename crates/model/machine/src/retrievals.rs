@@ -2,7 +2,7 @@
 
 use crate::event::{EventClass, EventKind, ScheduledEvent};
 use crate::model::Model;
-use slotsim_results::{DISRUPTED_RETRIEVAL_COUNT, is_disrupted};
+use slotsim_recording::{DISRUPTED_RETRIEVAL_COUNT, is_disrupted};
 use slotsim_scenario::FaultSchedule;
 use slotsim_types::{Config, Nanos, NodeId, Slot, derive_index};
 

@@ -10,7 +10,7 @@ use crate::engine::Engine;
 use crate::event::{EventClass, EventKind, fill_input};
 use crate::machine::{Machine, ProverJob};
 use crate::model::Model;
-use slotsim_results::Measurement;
+use slotsim_recording::Measurement;
 use slotsim_types::{BackgroundResult, BlockRef, Context, Expiry, Input, ProtocolTime, Timer};
 
 struct Step<'a, E: Engine> {

@@ -2,7 +2,7 @@
 
 use super::Step;
 use crate::{damage::DiskDamage, engine::Engine, machine::ColdState};
-use slotsim_results::Measurement;
+use slotsim_recording::Measurement;
 use slotsim_scenario::{DiskMode, NodeAction};
 use slotsim_types::{Input, ProtocolTime};
 

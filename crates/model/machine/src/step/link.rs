@@ -4,7 +4,7 @@ use super::Step;
 use crate::engine::Engine;
 use crate::event::{EventClass, EventKind, fill_input};
 use slotsim_link::DropCause;
-use slotsim_results::Measurement;
+use slotsim_recording::Measurement;
 use slotsim_types::{Input, Message, NodeId, NodeTime, ProtocolTime};
 
 impl<E: Engine> Step<'_, E> {

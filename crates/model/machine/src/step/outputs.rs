@@ -2,7 +2,7 @@
 
 use super::Step;
 use crate::{engine::Engine, machine::ProverJob};
-use slotsim_results::Measurement;
+use slotsim_recording::Measurement;
 use slotsim_types::{BackgroundJob, Input, Message, Output, Write};
 
 /// Replaces a message that was sent. It owns no memory.

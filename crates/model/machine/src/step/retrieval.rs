@@ -4,7 +4,7 @@ use super::Step;
 use crate::engine::Engine;
 use crate::event::{EventClass, EventKind};
 use crate::retrievals::count_retrievals;
-use slotsim_results::{Measurement, RetrievalResult};
+use slotsim_recording::{Measurement, RetrievalResult};
 use slotsim_types::{
     Config, Input, Payload, PayloadId, ProtocolTime, Read, ReadResult, RetrievalError, Slot, derive_index,
 };
