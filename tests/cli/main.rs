@@ -50,6 +50,7 @@ mod repair;
 mod replay;
 mod resume;
 mod retention;
+mod robustness;
 mod run;
 mod schedules;
 mod search;

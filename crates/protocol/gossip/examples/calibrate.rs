@@ -2,7 +2,7 @@
 //!
 //! Exits with status 1 if a figure of `whole` differs from real gossipsub by more than 20%.
 
-#[path = "../tests/harness/mod.rs"]
+#[path = "../tests/it/harness/mod.rs"]
 mod harness;
 
 use harness::published::{Network, PUBLISHED_RUNS, PublishedRun, TOLERANCE};

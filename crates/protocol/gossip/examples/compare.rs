@@ -1,7 +1,7 @@
 //! Measures the gossip designs, and `segmented` under faults: 2 MB to 1,000 validators and 40 builders on the `global`
 //! profile. Times are simulated, from the start of the slot, and exclude CPU time.
 
-#[path = "../tests/harness/mod.rs"]
+#[path = "../tests/it/harness/mod.rs"]
 mod harness;
 
 use harness::{

@@ -1,6 +1,7 @@
 //! Exhaustive checks of the rules. The models supply an adversarial environment, and every decision of an honest
 //! validator is a call to the function that `slotsim-core` calls.
 
+mod blocks;
 mod catch_up;
 mod cluster;
 mod stake;

@@ -1,0 +1,7 @@
+//! The integration tests of this crate, which share one binary.
+
+mod calibration;
+mod harness;
+mod network;
+mod node;
+mod proof_timers;

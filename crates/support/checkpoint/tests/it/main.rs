@@ -1,0 +1,4 @@
+//! The integration tests of this crate, which share one binary.
+
+mod files;
+mod parts;
