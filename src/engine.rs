@@ -10,7 +10,9 @@ use anyhow::{Result, anyhow};
 use clap::ValueEnum;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+use slotsim_report::EngineFiles;
 use slotsim_results::{RunDirectory, RunState, Summary};
+use slotsim_types::Backend;
 
 use crate::progress::ProgressDisplay;
 use crate::{ALLOCATOR, INVALID_INPUT};
@@ -39,6 +41,30 @@ impl Engine {
         match self {
             Engine::Live => slotsim_results::LIVE_ENGINE_NAME,
             Engine::Virtual => slotsim_virtual::ENGINE_NAME,
+        }
+    }
+}
+
+/// Reads the files of the engine that a run's manifest names.
+pub struct AnyEngine;
+
+impl EngineFiles for AnyEngine {
+    fn create_backend(&self, directory: &RunDirectory) -> Result<Arc<dyn Backend>> {
+        match Engine::read_from(directory)? {
+            Engine::Live => cfg_select! {
+                all(feature = "live", target_os = "linux") => slotsim_live::create_run_backend(directory),
+                _ => Err(slotsim_results::Error::LiveEngineUnavailable.into()),
+            },
+            Engine::Virtual => Ok(slotsim_virtual::create_run_backend(directory)?),
+        }
+    }
+
+    fn read_clock_name(&self, _directory: &RunDirectory) -> Result<Option<String>> {
+        cfg_select! {
+            all(feature = "live", target_os = "linux") => {
+                Ok(slotsim_live::read_clock_mode(_directory)?.map(|mode| mode.to_string()))
+            }
+            _ => Ok(None),
         }
     }
 }
@@ -115,7 +141,11 @@ pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result
 pub fn finish_run(directory: &RunDirectory, result: Result<Summary>) -> Result<ExitCode> {
     let exit_code = print_result(directory, result)?;
     ALLOCATOR.stop_retaining_free_memory();
-    match directory.verify_identity().map_err(Into::into).and_then(|()| slotsim_report::write_run_report(directory)) {
+    match directory
+        .verify_identity()
+        .map_err(Into::into)
+        .and_then(|()| slotsim_report::write_run_report(directory, &AnyEngine))
+    {
         Ok(path) => println!("{:<14}{}", "report", path.display()),
         Err(error) => eprintln!("warning: cannot write the report: {error:#}"),
     }

@@ -40,7 +40,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
             }
         };
     print!("{text}");
-    match slotsim_report::add_explanation(&directory, arguments.slot, report_data) {
+    match slotsim_report::add_explanation(&directory, &crate::engine::AnyEngine, arguments.slot, report_data) {
         Ok(path) => println!("\nreport  {}#slot={}", path.display(), arguments.slot),
         Err(error) => eprintln!("warning: cannot add the timeline to the report: {error:#}"),
     }

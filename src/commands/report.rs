@@ -13,6 +13,6 @@ pub struct Arguments {
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
-    println!("{}", slotsim_report::write_report(&arguments.directory)?.display());
+    println!("{}", slotsim_report::write_report(&arguments.directory, &crate::engine::AnyEngine)?.display());
     Ok(ExitCode::SUCCESS)
 }

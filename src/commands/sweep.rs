@@ -225,7 +225,7 @@ fn write_missing_report(run_path: &Path, retention: Retention) -> Result<()> {
             result => result?,
         };
         if !directory.is_reduced() {
-            slotsim_report::write_sweep_run_report(&directory)?;
+            slotsim_report::write_sweep_run_report(&directory, &crate::engine::AnyEngine)?;
         }
     }
     Ok(())
@@ -258,7 +258,7 @@ impl Runner for EngineRunner<'_> {
             Engine::Live => live::execute_sweep_run(scenario, directory, self.interrupt, &self.progress, advance_to)?,
         };
         if self.retention.keeps_files(&summary) {
-            slotsim_report::write_sweep_run_report(directory)?;
+            slotsim_report::write_sweep_run_report(directory, &crate::engine::AnyEngine)?;
         }
         Ok(summary)
     }

@@ -15,7 +15,7 @@ pub fn drive_live(
     run: impl FnOnce(slotsim_live::RunOptions) -> Result<Summary>,
 ) -> Result<Summary> {
     let (interrupt, mut display) = (register_interrupt()?, ProgressDisplay::new());
-    let server = LiveServer::start(directory)?;
+    let server = LiveServer::start(directory, &crate::engine::AnyEngine)?;
     display.print_line(&format!("live report: {}", server.get_url()));
     let on_notification = &mut |notification| match notification {
         Notification::StartingHosts { launcher: Some(command) } => {

@@ -1,6 +1,6 @@
 //! The timelines that `slotsim explain` adds to a report, and the sentences that the two share.
 
-use crate::write_run_report;
+use crate::{EngineFiles, write_run_report};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -42,14 +42,19 @@ pub fn describe_reason(config: &Config, row: &SlotRow) -> String {
 }
 
 /// Stores the `timeline` of `slot`, writes the report again and returns its path.
-pub fn add_explanation(directory: &RunDirectory, slot: u64, timeline: Value) -> Result<PathBuf> {
+pub fn add_explanation(
+    directory: &RunDirectory,
+    engine: &dyn EngineFiles,
+    slot: u64,
+    timeline: Value,
+) -> Result<PathBuf> {
     let path = directory.get_path().join(EXPLANATIONS_DIRECTORY);
     let lock = fs::create_dir_all(&path).and_then(|()| fs::File::create(path.join("lock")));
     let _lock = lock.and_then(|file| file.lock().map(|()| file)).with_context(|| path.display().to_string())?;
     let build_id = directory.read_manifest()?.build_id;
     let document = json!({"format_version": FORMAT_VERSION, "build_id": build_id, "slot": slot, "timeline": timeline});
     replace_file(&path.join(format!("slot-{slot}.json")), &serde_json::to_vec(&document)?)?;
-    write_run_report(directory)
+    write_run_report(directory, engine)
 }
 
 /// Returns the stored timelines by slot. `explain` can recompute them, so it skips a file that is damaged, has another

@@ -5,12 +5,14 @@
 
 #![forbid(unsafe_code)]
 
+mod engine_files;
 mod explanations;
 mod listener;
 mod page;
 mod run_data;
 mod server;
 
+pub use engine_files::EngineFiles;
 pub use explanations::{add_explanation, describe_reason, find_committee};
 pub use server::LiveServer;
 
@@ -24,7 +26,7 @@ use std::path::{Path, PathBuf};
 pub const REPORT_FILE: &str = "report.html";
 
 /// Writes the report of the run or sweep in `directory`, finished or not, and returns its path.
-pub fn write_report(directory: &Path) -> Result<PathBuf> {
+pub fn write_report(directory: &Path, engine: &dyn EngineFiles) -> Result<PathBuf> {
     if directory.join(slotsim_sweep::MANIFEST_FILE).exists() {
         let directory = SweepDirectory::open(directory)?;
         let _lock = directory.lock_files()?;
@@ -39,18 +41,19 @@ pub fn write_report(directory: &Path) -> Result<PathBuf> {
         slotsim_results::MANIFEST_FILE,
         slotsim_sweep::MANIFEST_FILE
     );
-    write_run_report(&RunDirectory::open(directory)?)
+    write_run_report(&RunDirectory::open(directory)?, engine)
 }
 
-pub fn write_run_report(directory: &RunDirectory) -> Result<PathBuf> {
-    let html = page::render_page(&page::encode_data(&run_data::RunData::read(directory)?)?, ScriptLocation::Embedded);
+pub fn write_run_report(directory: &RunDirectory, engine: &dyn EngineFiles) -> Result<PathBuf> {
+    let html =
+        page::render_page(&page::encode_data(&run_data::RunData::read(directory, engine)?)?, ScriptLocation::Embedded);
     directory.get_identity().write_pinned(|root| replace_file(&root.join(REPORT_FILE), html.as_bytes()))?;
     Ok(directory.get_path().join(REPORT_FILE))
 }
 
 /// Writes the report of a run of a sweep, without the script that [`write_shared_script`] writes for all of them.
-pub fn write_sweep_run_report(directory: &RunDirectory) -> Result<PathBuf> {
-    write_page(directory.get_path(), &run_data::RunData::read(directory)?, ScriptLocation::SweepDirectory)
+pub fn write_sweep_run_report(directory: &RunDirectory, engine: &dyn EngineFiles) -> Result<PathBuf> {
+    write_page(directory.get_path(), &run_data::RunData::read(directory, engine)?, ScriptLocation::SweepDirectory)
 }
 
 /// The caller holds [`SweepDirectory::lock_files`], and is the sweep's build, whose pages the script must match.

@@ -1,12 +1,13 @@
 //! What the page of a run shows, read from the run directory.
 
+use crate::engine_files::EngineFiles;
 use crate::explanations::{Committee, find_committee};
-use anyhow::{Result, bail};
+use anyhow::Result;
 use serde::Serialize;
 use serde_json::{Value, json, value::RawValue};
 use slotsim_results::{
-    BatchReader, Findings, LIVE_ENGINE_NAME, Manifest, RECORDING_FILE, RowOutcome, RunDirectory, SCENARIO_FILE,
-    SLOTS_CSV_FILE, SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
+    BatchReader, Findings, Manifest, RECORDING_FILE, RowOutcome, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE,
+    SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
 };
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Digest, MILLISECOND, Nanos, Slot};
@@ -23,8 +24,7 @@ const HASH_PREFIX_LENGTH: usize = 8;
 pub struct RunData {
     manifest: Manifest,
     /// The mode of the live engine's clock, until the run has a summary.
-    #[cfg(all(feature = "live", target_os = "linux"))]
-    clock: Option<slotsim_live::ClockMode>,
+    clock: Option<String>,
     scenario_text: String,
     parameters: Parameters,
     #[serde(flatten)]
@@ -85,13 +85,14 @@ struct Parameters {
 }
 
 impl RunData {
-    pub fn read(directory: &RunDirectory) -> Result<RunData> {
-        RunData::read_update(directory, &mut BatchReader::default(), None)
+    pub fn read(directory: &RunDirectory, engine: &dyn EngineFiles) -> Result<RunData> {
+        RunData::read_update(directory, engine, &mut BatchReader::default(), None)
     }
 
     /// `batch_reader` keeps the frames of earlier calls. `progress` is `None` unless the run is in progress in this process.
     pub fn read_update(
         directory: &RunDirectory,
+        engine: &dyn EngineFiles,
         batch_reader: &mut BatchReader,
         progress: Option<LiveProgress>,
     ) -> Result<RunData> {
@@ -117,7 +118,7 @@ impl RunData {
                 (Verdict::Ended { summary }, rows)
             }
             None if has_table => {
-                let (summary, rows) = replay_recording(directory)?;
+                let (summary, rows) = slotsim_results::replay_recording(directory, engine.create_backend(directory)?)?;
                 (Verdict::Replayed { summary }, rows)
             }
             None => (Verdict::NotStarted, Vec::new()),
@@ -138,10 +139,9 @@ impl RunData {
         let convert_to_milliseconds = |time: Nanos| time as f64 / MILLISECOND as f64;
         Ok(RunData {
             manifest: directory.read_manifest()?,
-            #[cfg(all(feature = "live", target_os = "linux"))]
             clock: match verdict {
                 Verdict::Ended { .. } => None,
-                _ => slotsim_live::read_clock_mode(directory)?,
+                _ => engine.read_clock_name(directory)?,
             },
             scenario_text,
             parameters: Parameters {
@@ -173,18 +173,6 @@ impl RunData {
             omitted_row_count: rows.len().saturating_sub(MAX_ROW_COUNT),
         })
     }
-}
-
-fn replay_recording(directory: &RunDirectory) -> Result<(Summary, Vec<SlotRow>)> {
-    let backend = match &*directory.read_manifest()?.engine {
-        #[cfg(all(feature = "live", target_os = "linux"))]
-        LIVE_ENGINE_NAME => slotsim_live::create_run_backend(directory)?,
-        #[cfg(not(all(feature = "live", target_os = "linux")))]
-        LIVE_ENGINE_NAME => bail!(slotsim_results::Error::LiveEngineUnavailable),
-        slotsim_virtual::ENGINE_NAME => slotsim_virtual::create_run_backend(directory)?,
-        name => bail!("manifest.json names the unknown engine `{name}`"),
-    };
-    Ok(slotsim_results::replay_recording(directory, backend)?)
 }
 
 /// The recording also has the saves for which a row did not wait; up to version 0.3.0, all after three slots.

@@ -6,6 +6,7 @@
 //! check.
 
 use crate::{
+    engine_files::EngineFiles,
     listener::BoundedListener,
     page,
     run_data::{LiveProgress, RunData},
@@ -45,6 +46,7 @@ pub struct LiveServer {
 
 struct ServerState {
     directory: RunDirectory,
+    engine: &'static dyn EngineFiles,
     /// `None` once the run has ended.
     progress: Mutex<Option<LiveProgress>>,
     cache: Mutex<Cache>,
@@ -64,12 +66,13 @@ struct CachedData {
 
 impl LiveServer {
     /// Listens on a free port of 127.0.0.1.
-    pub fn start(directory: &RunDirectory) -> Result<LiveServer> {
+    pub fn start(directory: &RunDirectory, engine: &'static dyn EngineFiles) -> Result<LiveServer> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).context("cannot listen on 127.0.0.1")?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
         let state = Arc::new(ServerState {
             directory: directory.clone(),
+            engine,
             progress: Some(LiveProgress::default()).into(),
             cache: Mutex::default(),
         });
@@ -124,7 +127,7 @@ impl ServerState {
             return Ok(data.encoded.clone());
         }
         let progress = lock_mutex(&self.progress).clone();
-        let data = RunData::read_update(&self.directory, &mut cache.batch_reader, progress)?;
+        let data = RunData::read_update(&self.directory, self.engine, &mut cache.batch_reader, progress)?;
         let encoded = Bytes::from(page::encode_data(&data)?);
         let expires_at = requested_at + requested_at.elapsed() * CACHE_LIFETIME_FACTOR;
         cache.data = Some(CachedData { encoded: encoded.clone(), expires_at, served_at: Instant::now() });

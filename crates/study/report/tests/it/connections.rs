@@ -13,7 +13,11 @@ use std::{
 
 fn start_server(path: &Path) -> LiveServer {
     let scenario = Scenario::load("quickstart", &Overrides::default(), &["view-merge"]).unwrap();
-    LiveServer::start(&RunDirectory::create(Some(path), "quickstart", "virtual", &scenario.to_toml()).unwrap()).unwrap()
+    LiveServer::start(
+        &RunDirectory::create(Some(path), "quickstart", "virtual", &scenario.to_toml()).unwrap(),
+        &crate::VirtualFiles,
+    )
+    .unwrap()
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The data in a page, and the live server. `browser/` tests what a browser draws from them.
 
+use crate::VirtualFiles;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use serde_json::{Value, json};
 use slotsim_report::{LiveServer, write_report};
@@ -20,7 +21,7 @@ fn decode_data(encoded: &str) -> Value {
 }
 
 fn write_and_decode_report(path: &Path) -> Value {
-    let page = fs::read_to_string(write_report(path).unwrap()).unwrap();
+    let page = fs::read_to_string(write_report(path, &VirtualFiles).unwrap()).unwrap();
     assert!(!page.contains(SCENARIO_NAME));
     decode_data(page.split_once(r#"<script id="data" type="text/plain">"#).unwrap().1.split_once('<').unwrap().0)
 }
@@ -67,14 +68,14 @@ fn page_omits_a_fork_after_the_last_slot() {
 #[test]
 fn rejects_a_directory_without_results() {
     let output = tempfile::tempdir().unwrap();
-    assert!(write_report(output.path()).unwrap_err().to_string().contains("neither a run nor a sweep"));
+    assert!(write_report(output.path(), &VirtualFiles).unwrap_err().to_string().contains("neither a run nor a sweep"));
 }
 
 #[test]
 fn server_follows_the_run_and_refuses_other_host_names() {
     let output = tempfile::tempdir().unwrap();
     let (scenario, directory) = create_directory(output.path());
-    let server = LiveServer::start(&directory).unwrap();
+    let server = LiveServer::start(&directory, &VirtualFiles).unwrap();
     let url = server.get_url();
     assert!(url.starts_with("http://127.0.0.1:"), "{url}");
     let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
@@ -101,11 +102,12 @@ fn truncated_table_is_an_error_and_keeps_the_earlier_report() {
     let output = tempfile::tempdir().unwrap();
     let (scenario, directory) = create_directory(output.path());
     slotsim_virtual::run(&scenario, &directory, Default::default()).unwrap();
-    let (report_path, csv_path) = (write_report(output.path()).unwrap(), output.path().join(SLOTS_CSV_FILE));
+    let (report_path, csv_path) =
+        (write_report(output.path(), &VirtualFiles).unwrap(), output.path().join(SLOTS_CSV_FILE));
     let (page, table) = (fs::read(&report_path).unwrap(), fs::read(&csv_path).unwrap());
     for (length, row_count) in [(table.len() - 9, 21), (0, 0)] {
         fs::write(&csv_path, &table[..length]).unwrap();
-        let error = format!("{:#}", write_report(output.path()).unwrap_err());
+        let error = format!("{:#}", write_report(output.path(), &VirtualFiles).unwrap_err());
         assert!(
             error.contains(SLOTS_CSV_FILE) && error.contains(&format!("has {row_count} rows; expected 22")),
             "{error}"
@@ -119,7 +121,7 @@ fn server_has_the_recorded_saved_slot_before_the_first_progress() {
     let output = tempfile::tempdir().unwrap();
     let (scenario, directory) = create_directory(output.path());
     slotsim_virtual::run(&scenario, &directory, Default::default()).unwrap();
-    let server = LiveServer::start(&directory).unwrap();
+    let server = LiveServer::start(&directory, &VirtualFiles).unwrap();
     let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
     let text = agent.get(server.get_url() + "data").call().unwrap().body_mut().read_to_string().unwrap();
     assert_eq!(decode_data(&text)["saved_slot"], 22);
