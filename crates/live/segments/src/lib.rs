@@ -1,0 +1,1 @@
+//! A live run as segments of slots, which workers execute in parallel.
