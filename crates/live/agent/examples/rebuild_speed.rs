@@ -12,7 +12,7 @@ use slotsim_agent::rebuild_hosts::RunHosts;
 use slotsim_backend::RealBackend;
 use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_node::Genesis;
-use slotsim_rebuild::{HostFiles, Rebuilder, check_shard_counts, mark_unrebuilt};
+use slotsim_regeneration::{HostStores, Regenerator, check_shard_counts, mark_unrebuilt};
 use slotsim_store::{ArchiveFiles, Reader};
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
@@ -37,7 +37,7 @@ fn main() -> Result<()> {
     let Genesis { config, public_keys, .. } = Genesis::read_file(&layout.get_genesis_path())?;
     let (directory, has_moved) = (tempfile::tempdir()?, Arc::new(AtomicBool::new(false)));
     let layouts = [layout, Layout::new(directory.path())?];
-    let files = HostFiles::new(directory.path(), config.clone(), {
+    let files = HostStores::new(directory.path(), config.clone(), {
         let (layouts, config, has_moved) = (layouts.clone(), config.clone(), has_moved.clone());
         move |node: NodeId| {
             let is_moved = has_moved.load(Ordering::SeqCst) && node.as_usize().is_multiple_of(node_step);
@@ -46,10 +46,10 @@ fn main() -> Result<()> {
     });
     let hosts = Arc::new(RunHosts::new(files.clone(), None, &vec![0; config.get_node_count()], iter_nodes(&config)));
     let backend = Arc::new(RealBackend::new(config.clone(), &public_keys, [])?);
-    let rebuilder = Rebuilder::start(files, backend.clone())?;
+    let regenerator = Regenerator::start(files, backend.clone())?;
     let lost_nodes = Vec::from_iter(iter_nodes(&config).step_by(node_step));
-    measure_step("read the catalog", || rebuilder.restart_from_stores(hosts.clone(), &lost_nodes))?;
-    let catalog = measure_step("save the catalog", || Ok(rebuilder.save_catalog(ProtocolTime::ZERO)?))?;
+    measure_step("read the catalog", || regenerator.restart_from_stores(hosts.clone(), &lost_nodes))?;
+    let catalog = measure_step("save the catalog", || Ok(regenerator.save_catalog(ProtocolTime::ZERO)?))?;
     let slots = catalog.list_held_slots(&config, &lost_nodes.iter().copied().collect())?;
 
     has_moved.store(true, Ordering::SeqCst);
@@ -59,8 +59,8 @@ fn main() -> Result<()> {
     let slots = Vec::from_iter(slots.into_iter().map(|(slot, _)| slot));
     measure_step("count the shards", || check_shard_counts(&config, &*hosts, &slots))?;
     measure_step("rebuild", || {
-        rebuilder.finish_replay();
-        while rebuilder.check_shards().map(|()| !rebuilder.is_complete())? {
+        regenerator.finish_replay();
+        while regenerator.check_shards().map(|()| !regenerator.is_complete())? {
             std::thread::sleep(Duration::from_millis(1));
         }
         Ok(())

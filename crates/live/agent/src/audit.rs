@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_control::layout::{Durability, Layout, iter_nodes, read_number, write_number};
-use slotsim_rebuild::{RebuildClient, is_unrebuilt};
+use slotsim_regeneration::{RegenerationClient, is_unrebuilt};
 use slotsim_results::{Audit, DiskTime, RunDirectory, find_chain_end};
 use slotsim_store::{Reader, StoreError};
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
@@ -193,11 +193,11 @@ impl LocalStores {
     }
 
     /// Returns `None` if the files of `node` are the only source, as on the wall clock or after the run.
-    fn connect_rebuilder(&self, node: NodeId) -> anyhow::Result<Option<RebuildClient>> {
+    fn connect_regenerator(&self, node: NodeId) -> anyhow::Result<Option<RegenerationClient>> {
         let (run_directory, data_directory) = &self.directories[node.as_usize()];
-        let client = RebuildClient::connect(run_directory).ok();
+        let client = RegenerationClient::connect(run_directory).ok();
         let is_incomplete =
-            is_unrebuilt(data_directory) && client.as_ref().map_or(Ok(true), RebuildClient::is_replaying)?;
+            is_unrebuilt(data_directory) && client.as_ref().map_or(Ok(true), RegenerationClient::is_replaying)?;
         anyhow::ensure!(
             !is_incomplete,
             "{} is not rebuilt yet; `slotsim resume` completes it",
@@ -207,20 +207,20 @@ impl LocalStores {
     }
 
     fn attach_backup(&self, node: NodeId, reader: &Reader) -> anyhow::Result<Reader> {
-        let backup = self.connect_rebuilder(node)?.map(|client| client.into_backup(node)).transpose()?;
+        let backup = self.connect_regenerator(node)?.map(|client| client.into_backup(node)).transpose()?;
         Ok(reader.attach_backup(backup))
     }
 
     /// Returns those of `validators`, whose files lack their shard of `payload`, that get it back from a rebuild.
     fn filter_rebuilt_holders(&self, validators: &Bitmap, payload: PayloadId) -> Option<Bitmap> {
-        // All stores of a running host have one rebuilder, which only an unrebuilt store requires.
+        // All stores of a running host have one regenerator, which only an unrebuilt store requires.
         let directories = validators.iter().filter_map(|node| Some((node, &self.directories.get(node.as_usize())?.1)));
         let (node, _) = directories.max_by_key(|(_, directory)| is_unrebuilt(directory))?;
         self.read_required_store(node, |_| {
-            let client = self.connect_rebuilder(node)?;
+            let client = self.connect_regenerator(node)?;
             let send_query = match self.is_final_audit.load(Ordering::Relaxed) {
-                true => RebuildClient::restore_shards,
-                false => RebuildClient::filter_holders,
+                true => RegenerationClient::restore_shards,
+                false => RegenerationClient::filter_holders,
             };
             anyhow::Ok(client.map(|client| send_query(&client, validators.clone(), payload)).transpose()?)
         })

@@ -15,7 +15,7 @@ use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::{Plan, PlanUpdate, merge_joined_hosts};
-use slotsim_rebuild::RebuildClient;
+use slotsim_regeneration::RegenerationClient;
 use slotsim_replication::SupervisorHandle;
 use slotsim_scenario::Scenario;
 use slotsim_supervisor::{GenerationId, Input, ProcessId, StoreVersions};
@@ -313,8 +313,8 @@ impl DataService {
                 borsh::to_vec(&stores.read_earlier_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT), time))?
             }
             Request::DamagedNodes => {
-                // The wall clock has no rebuilder.
-                let client = RebuildClient::connect(self.layout.get_root()).ok();
+                // The wall clock has no regenerator.
+                let client = RegenerationClient::connect(self.layout.get_root()).ok();
                 borsh::to_vec(&client.map(|client| client.list_damaged_nodes()).transpose()?.unwrap_or_default())?
             }
             Request::Holders { validators, payloads, search } => {
@@ -397,7 +397,7 @@ impl DataService {
 #[cfg(test)]
 mod tests {
 
-    use slotsim_rebuild::HostRequest;
+    use slotsim_regeneration::HostRequest;
     use slotsim_types::{Bitmap, NodeId, Slot};
 
     use super::*;

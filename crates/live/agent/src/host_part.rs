@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, PartId, PartStore};
 use slotsim_control::layout::Layout;
 use slotsim_node::NodePart;
-use slotsim_rebuild::{SavedCatalog, SlotShards};
+use slotsim_regeneration::{SavedCatalog, SlotShards};
 use slotsim_state::{Environment, Saveable};
 use slotsim_store::discard_undo_data;
 use slotsim_types::{Bitmap, Config, NodeId, ProtocolTime, Slot};

@@ -14,7 +14,7 @@ use slotsim_control::plan::{EncodedProof, PlanUpdate, PlanVersion};
 use slotsim_control::resources::ResourceSample;
 use slotsim_node::LogEntry;
 use slotsim_preflight::DiskRequirement;
-use slotsim_rebuild::HostRequest;
+use slotsim_regeneration::HostRequest;
 use slotsim_supervisor::{JoinedHost, ProcessId, StoreVersions};
 use slotsim_types::{Bitmap, Digest, MonotonicTime, NodeId, PayloadId, ProtocolTime, Slot};
 

@@ -10,30 +10,30 @@ use slotsim_channel::Client;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_node::DecodedGenesis;
-use slotsim_rebuild::{HostFiles, HostRequest, Hosts, Rebuilder};
+use slotsim_regeneration::{HostRequest, HostStores, Hosts, Regenerator};
 use slotsim_supervisor::Lineage;
 use slotsim_types::{Bitmap, Config, NodeId};
 
 use crate::messages::Request;
 use crate::moved_stores::list_moved_stores;
 
-pub fn open_host_files(layout: &Layout, config: &Arc<Config>) -> HostFiles {
+pub fn open_host_files(layout: &Layout, config: &Arc<Config>) -> HostStores {
     let (node_layout, node_config) = (layout.clone(), config.clone());
-    let files = HostFiles::new(layout.get_root(), config.clone(), move |node| {
+    let files = HostStores::new(layout.get_root(), config.clone(), move |node| {
         node_layout.get_node_arguments(&node_config, node).data_directory
     });
     let layout = layout.clone();
     files.with_moved_stores(move || list_moved_stores(&layout))
 }
 
-pub fn start_rebuilder(layout: &Layout, genesis: &DecodedGenesis) -> Result<Rebuilder> {
+pub fn start_regenerator(layout: &Layout, genesis: &DecodedGenesis) -> Result<Regenerator> {
     let backend = RealBackend::from_key_table(genesis.config.clone(), genesis.keys.clone(), [])?;
-    Rebuilder::start(open_host_files(layout, &genesis.config), Arc::new(backend))
+    Regenerator::start(open_host_files(layout, &genesis.config), Arc::new(backend))
         .with_context(|| format!("cannot start the rebuild service in {}", layout.get_root().display()))
 }
 
 pub struct RunHosts {
-    files: HostFiles,
+    files: HostStores,
     /// `None` in a run on one machine.
     cluster: Option<ClusterSettings>,
     /// The host whose stores are `files`.
@@ -49,7 +49,7 @@ pub struct RunHosts {
 impl RunHosts {
     /// Returns the stores of `nodes` as the coordinator reads them. `node_hosts` holds the index of each node's host.
     pub fn new(
-        files: HostFiles,
+        files: HostStores,
         cluster: Option<&ClusterSettings>,
         node_hosts: &[usize],
         nodes: impl Iterator<Item = NodeId>,

@@ -12,7 +12,7 @@ use slotsim_agent::rebuild_hosts::{RunHosts, open_host_files};
 use slotsim_checkpoint::{PartId, PartStore};
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::layout::Layout;
-use slotsim_rebuild::{SlotShards, check_rebuild_counts, check_shard_counts, list_unexpired_slots};
+use slotsim_regeneration::{SlotShards, check_rebuild_counts, check_shard_counts, list_unexpired_slots};
 use slotsim_supervisor::{HostIndex, Party, ShardQuery};
 use slotsim_types::{Bitmap, Config, NodeId};
 

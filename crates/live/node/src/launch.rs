@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_api::GenerationStart;
 use slotsim_clock::{ClockTable, FlushRecordTable};
 use slotsim_journal::HostJournal;
-use slotsim_rebuild::RebuildClient;
+use slotsim_regeneration::RegenerationClient;
 use slotsim_scenario::FaultCommand;
 use slotsim_state::LoadError;
 use slotsim_store::{BackupLink, ExternalPaths, RunGeneration, StoreError};
@@ -103,10 +103,10 @@ impl NodeArguments {
         }
     }
 
-    /// On the protocol clock, the store gets its lost data back from the host's rebuilder.
+    /// On the protocol clock, the store gets its lost data back from the host's regenerator.
     pub(crate) fn connect_backup(&self) -> anyhow::Result<Option<Arc<BackupLink>>> {
-        let connect = |_| RebuildClient::connect(&self.genesis.with_file_name("."))?.into_backup(NodeId(self.id));
-        self.clock_table.as_ref().map(connect).transpose().context("cannot connect to the host's rebuilder")
+        let connect = |_| RegenerationClient::connect(&self.genesis.with_file_name("."))?.into_backup(NodeId(self.id));
+        self.clock_table.as_ref().map(connect).transpose().context("cannot connect to the host's regenerator")
     }
 
     /// Returns the table that limits what clients see. On the protocol clock that is the table of `clock`.

@@ -8,7 +8,7 @@ use slotsim_types::{Node, PayloadId, ProtocolTime};
 
 /// A rebuild needs several times a validator's usual memory, so validators take turns to release what they have freed.
 /// Otherwise a run's memory grows until every validator has rebuilt a payload (`journal/decisions/multi-host.md`). Repair
-/// involves too many of them for that, so a rebuilder also does so at its next deadline.
+/// involves too many of them for that, so a regenerator also does so at its next deadline.
 const TRIM_INTERVAL_SLOTS: u64 = 64;
 
 impl Process {

@@ -52,7 +52,7 @@ impl Process {
         self.write_log(time, changed_node)?;
         if let Some(node) = changed_node {
             self.may_be_unrebuilt =
-                self.may_be_unrebuilt && slotsim_rebuild::is_unrebuilt(&self.arguments.data_directory);
+                self.may_be_unrebuilt && slotsim_regeneration::is_unrebuilt(&self.arguments.data_directory);
             (self.published_status, self.published_time) =
                 (self.publish_state(node, store.is_custody_verified()), time);
         }

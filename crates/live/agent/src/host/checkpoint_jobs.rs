@@ -7,7 +7,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use slotsim_checkpoint::{PartEncoder, PartId};
 use slotsim_node::{save_running_nodes, save_stopped_node};
-use slotsim_rebuild::{Rebuilder, SavedCatalog};
+use slotsim_regeneration::{Regenerator, SavedCatalog};
 use slotsim_state::SavedState;
 use slotsim_store::{discard_undo_data, sync_checkpoint};
 use slotsim_supervisor::{CheckpointPlan, Input, Party};
@@ -38,7 +38,7 @@ impl JobContext {
         };
         let mut parts = save_running_nodes(switch, &nodes.running, time)?;
         parts.extend(nodes.stopped.par_iter().map(save_node).collect::<Result<Vec<_>>>()?);
-        let catalog = self.get_rebuilder()?.save_catalog(time)?;
+        let catalog = self.get_regenerator()?.save_catalog(time)?;
         Ok(HostPart { nodes: parts, catalog, guide_state: nodes.guide_state.clone() })
     }
 
@@ -47,11 +47,11 @@ impl JobContext {
         part.nodes.par_iter().try_for_each(|(&node, _)| {
             sync_checkpoint(&self.layout.get_node_arguments(&self.config, node).data_directory)
         })?;
-        let rebuilder = self.get_rebuilder()?;
+        let regenerator = self.get_regenerator()?;
         if self.part_encoder.lock().is_none() {
-            rebuilder.request_spare_scrub();
+            regenerator.request_spare_scrub();
         }
-        while !rebuilder.add_spare_shards(&mut part.catalog)? {
+        while !regenerator.add_spare_shards(&mut part.catalog)? {
             token.wait_until(|| !self.are_shards_needed())?;
         }
         let (owner, state) = (Party::Host(self.host_index), SavedState::new(&part));
@@ -61,14 +61,14 @@ impl JobContext {
         let mut encoder = previous_encoder.unwrap_or_else(|| PartEncoder::new(self.layout.get_root(), identity));
         let hashed_length = encoder.get_hashed_length(&catalog.get_file_length().0);
         let result = encoder.encode_part(create_part_id(plan.id, owner), state, catalog.list_file_lengths());
-        rebuilder.verify_catalog(&catalog, hashed_length)?;
+        regenerator.verify_catalog(&catalog, hashed_length)?;
         let (part, catalog) = (&result?, &catalog);
         *self.part_encoder.lock() = Some(encoder);
         thread::scope(|scope| {
             for mut client in self.iter_peer_clients(plan.holders.get(&owner)) {
-                scope.spawn(move || retry_copy(rebuilder, catalog, token, || send_part(&mut client, part)));
+                scope.spawn(move || retry_copy(regenerator, catalog, token, || send_part(&mut client, part)));
             }
-            retry_copy(rebuilder, catalog, token, || Ok(self.parts.write_part(part)?))?;
+            retry_copy(regenerator, catalog, token, || Ok(self.parts.write_part(part)?))?;
             self.supervisor.send_input(Input::PartStored { checkpoint: plan.id, owner, digest: part.compute_digest() });
             Ok(())
         })
@@ -81,7 +81,7 @@ impl JobContext {
         if self.are_shards_needed() {
             return;
         }
-        self.rebuilder.get().into_iter().for_each(|rebuilder| rebuilder.discard_checkpoints(time));
+        self.regenerator.get().into_iter().for_each(|regenerator| regenerator.discard_checkpoints(time));
         nodes.par_iter().for_each(|&node| {
             _ = discard_undo_data(&self.layout.get_node_arguments(&self.config, node).data_directory, time);
         });
@@ -91,15 +91,15 @@ impl JobContext {
 /// Repeats `copy_part` until it succeeds. It never does if `catalog` was damaged after its verification, so each failure verifies
 /// it again. The finding starts a recovery, which cancels `token`.
 fn retry_copy(
-    rebuilder: &Rebuilder,
+    regenerator: &Regenerator,
     catalog: &SavedCatalog,
     token: &CancellationToken,
     mut copy_part: impl FnMut() -> Result<()>,
 ) -> Result<()> {
     token.retry_operation(|| {
         copy_part().inspect_err(|_| {
-            rebuilder.request_spare_scrub();
-            _ = rebuilder.verify_catalog(catalog, 0);
+            regenerator.request_spare_scrub();
+            _ = regenerator.verify_catalog(catalog, 0);
         })
     })
 }
@@ -136,26 +136,28 @@ mod tests {
         store.get_flusher().flush().unwrap();
         drop(store);
         let files = open_host_files(&layout, &config);
-        let rebuilder = Rebuilder::start(files.clone(), RealBackend::from_seed(config).unwrap().into()).unwrap();
-        rebuilder.restart_from_stores(Arc::new(RunHosts::new(files, None, &[0], [node].into_iter())), &[node]).unwrap();
+        let regenerator = Regenerator::start(files.clone(), RealBackend::from_seed(config).unwrap().into()).unwrap();
+        regenerator
+            .restart_from_stores(Arc::new(RunHosts::new(files, None, &[0], [node].into_iter())), &[node])
+            .unwrap();
 
-        let catalog = rebuilder.save_catalog(ProtocolTime::from_nanos(1)).unwrap();
+        let catalog = regenerator.save_catalog(ProtocolTime::from_nanos(1)).unwrap();
         let id = create_part_id(CheckpointId::GENESIS, Party::Host(0));
         let mut encoder = PartEncoder::new(layout.get_root(), [0; 32]);
         let part = encoder.encode_part(id, SavedState::new(&0u8), catalog.list_file_lengths()).unwrap();
-        rebuilder.verify_catalog(&catalog, 0).unwrap();
+        regenerator.verify_catalog(&catalog, 0).unwrap();
         // A cancelled token allows one attempt.
         let token = CancellationGuard::default().create_token();
-        retry_copy(&rebuilder, &catalog, &token, || anyhow::bail!("the peer is unreachable")).unwrap_err();
-        assert!(!rebuilder.is_catalog_damaged());
+        retry_copy(&regenerator, &catalog, &token, || anyhow::bail!("the peer is unreachable")).unwrap_err();
+        assert!(!regenerator.is_catalog_damaged());
 
         let path = root.path().join(catalog.get_file_length().0);
         let mut bytes = fs::read(&path).unwrap();
         bytes[0] ^= 1;
         fs::write(path, bytes).unwrap();
         let parts = PartStore::new(root.path(), [0; 32]);
-        retry_copy(&rebuilder, &catalog, &token, || Ok(parts.write_part(&part)?)).unwrap_err();
-        assert!(rebuilder.is_catalog_damaged());
+        retry_copy(&regenerator, &catalog, &token, || Ok(parts.write_part(&part)?)).unwrap_err();
+        assert!(regenerator.is_catalog_damaged());
         assert_eq!(parts.list_parts(), []);
     }
 }

@@ -29,7 +29,7 @@ use slotsim_input_log::LoggedInput;
 use slotsim_node::{
     Command, DecodedGenesis, EventLogError, EventLogWriter, Genesis, LogEntry, LogItem, NodeArguments, NodeTemplate,
 };
-use slotsim_rebuild::{RebuildClient, Rebuilder};
+use slotsim_regeneration::{RegenerationClient, Regenerator};
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_scenario::TimedNodeAction;
@@ -44,7 +44,7 @@ use super::read_barrier::ReadBarrier;
 use super::stores::HostedStores;
 use super::working_directory::WorkingDirectory;
 use crate::checkpoint_failures::CheckpointFailures;
-use crate::rebuild_hosts::{RunHosts, start_rebuilder};
+use crate::rebuild_hosts::{RunHosts, start_regenerator};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -124,7 +124,7 @@ pub struct JobContext {
     /// Keeps other host processes out of the directory, from the admission on.
     pub lock: OnceLock<fs::File>,
     /// Set from the admission on, on the protocol clock.
-    pub rebuilder: OnceLock<Rebuilder>,
+    pub regenerator: OnceLock<Regenerator>,
     /// Set from the first start of a node on.
     pub template: Mutex<Option<NodeTemplate>>,
     /// The standard output that all nodes share.
@@ -167,20 +167,20 @@ impl JobContext {
         })?;
         let genesis = DecodedGenesis::decode(Genesis::clone(&self.genesis))?;
         if self.clock.is_some() {
-            let rebuilder = retry_step_while_full(|| start_rebuilder(&self.layout, &genesis))?;
-            self.rebuilder.get_or_init(|| rebuilder);
+            let regenerator = retry_step_while_full(|| start_regenerator(&self.layout, &genesis))?;
+            self.regenerator.get_or_init(|| regenerator);
         }
         // Every process writes it again, so neither a power loss nor another version can leave an invalid one.
         genesis.write_cache(&self.layout.get_genesis_cache_path(self.host_index))
     }
 
-    pub fn get_rebuilder(&self) -> Result<&Rebuilder> {
-        self.rebuilder.get().context("only an admitted host on the protocol clock has a rebuilder")
+    pub fn get_regenerator(&self) -> Result<&Regenerator> {
+        self.regenerator.get().context("only an admitted host on the protocol clock has a regenerator")
     }
 
     /// Returns whether a rebuild on any host may still read shards that a fault or retention would delete.
     pub fn are_shards_needed(&self) -> bool {
-        self.rebuilder.get().is_some_and(Rebuilder::are_shards_needed)
+        self.regenerator.get().is_some_and(Regenerator::are_shards_needed)
     }
 
     /// Returns the sources of a rebuild in the last generation of `lineage`.
@@ -324,11 +324,11 @@ impl JobContext {
         }
         let path = &self.layout.get_disk_damage_path(&self.config, node);
         for &(fault, TimedNodeAction { time: fault_time, .. }) in disk_faults {
-            let connect_backup = |rebuilder: &Rebuilder| {
-                rebuilder.suspend_store(node);
-                RebuildClient::connect(self.layout.get_root())?.into_backup(node)
+            let connect_backup = |regenerator: &Regenerator| {
+                regenerator.suspend_store(node);
+                RegenerationClient::connect(self.layout.get_root())?.into_backup(node)
             };
-            let (plan_file, backup) = (DamagePlanFile { path, fault_time }, self.rebuilder.get().map(connect_backup));
+            let (plan_file, backup) = (DamagePlanFile { path, fault_time }, self.regenerator.get().map(connect_backup));
             apply_disk_fault(
                 &arguments.data_directory,
                 &self.config,

@@ -221,7 +221,7 @@ impl HostProcess {
             genesis: genesis.clone(),
             supervisor: supervisor.clone(),
             lock: Default::default(),
-            rebuilder: Default::default(),
+            regenerator: Default::default(),
             part_encoder: Default::default(),
             checkpoint_failures: Default::default(),
             replay_commit_lock: Default::default(),

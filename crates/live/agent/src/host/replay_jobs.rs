@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, discard_damage};
 use slotsim_node::{NodePart, ReplayOutcome};
-use slotsim_rebuild::{CatalogPart, mark_unrebuilt};
+use slotsim_regeneration::{CatalogPart, mark_unrebuilt};
 use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction};
 use slotsim_store::{can_rewind_store, list_checkpoint_times};
 use slotsim_supervisor::{Checkpoint, CheckpointId, Failure, GenerationId, Input, Lineage, Party, Replay};
@@ -99,7 +99,7 @@ impl JobContext {
             || self.copy_part(&replay.checkpoint, owner, sources)
     }
 
-    /// Reads the parts of `nodes` for the replay with which `lineage` ends, and gives the rebuilder their catalog.
+    /// Reads the parts of `nodes` for the replay with which `lineage` ends, and gives the regenerator their catalog.
     pub fn load_checkpoint(&self, lineage: &Lineage, nodes: &[NodeId]) -> Result<Preparation> {
         let (_, start) = lineage.generations.last().context("the lineage is empty")?;
         let replay = start.get_replay().context("the generation has no replay")?;
@@ -122,7 +122,7 @@ impl JobContext {
         }
         let catalogs =
             Vec::from_iter(catalogs.iter().map(|(catalog, restore_files)| CatalogPart { catalog, restore_files }));
-        if let Err(error) = self.get_rebuilder()?.start_replay(self.connect_hosts(lineage), nodes, &catalogs) {
+        if let Err(error) = self.get_regenerator()?.start_replay(self.connect_hosts(lineage), nodes, &catalogs) {
             return self.classify_error(error, &replay.checkpoint, &owners);
         }
         Ok(Preparation::Ready(parts, guide_state))

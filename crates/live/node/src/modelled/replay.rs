@@ -116,7 +116,7 @@ impl<'a> ModelDriver<'a> {
         if let Some(log) = process.replayed_log.take() {
             log.check_completeness()?;
             connection.report_wait()?;
-            if slotsim_rebuild::is_unrebuilt(&process.arguments.data_directory) {
+            if slotsim_regeneration::is_unrebuilt(&process.arguments.data_directory) {
                 store.skip_full_scrub();
             }
             // A restart judges by the store alone whether the node has the replay, so the events must be durable first.

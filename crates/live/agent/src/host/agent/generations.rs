@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::iter_nodes;
-use slotsim_rebuild::is_unrebuilt;
+use slotsim_regeneration::is_unrebuilt;
 use slotsim_store::list_checkpoint_times;
 use slotsim_supervisor::{GenerationId, Input, Inventory, Lineage, Output, Start, StoreReport};
 use slotsim_switch::Generation as SwitchGeneration;
@@ -265,7 +265,7 @@ impl Agent {
         }
         if let Some(clock) = &context.clock {
             let nodes = Vec::from_iter(self.nodes.keys().copied());
-            context.get_rebuilder()?.restart_from_stores(context.connect_hosts(lineage), &nodes)?;
+            context.get_regenerator()?.restart_from_stores(context.connect_hosts(lineage), &nodes)?;
             clock.switch.rewind_clock(start.time, start.time);
             clock.table.raise_time(start.time);
             // The checker needs the earlier events of this host before its limit lets another round end.

@@ -69,7 +69,7 @@ pub enum AgentEvent {
     CheckpointUnreadable(anyhow::Error),
     ReplayPrepared(Result<Preparation>),
     ReplayFinished(GenerationId, Result<Option<BTreeMap<NodeId, ReplayOutcome>>>),
-    /// The rebuilder has the catalog for a rebuild that precedes a restart, or cannot get it.
+    /// The regenerator has the catalog for a rebuild that precedes a restart, or cannot get it.
     CatalogRestored,
     ChildChanged,
     BarrierReached,
@@ -304,7 +304,7 @@ impl Agent {
             }
         }
         // The final audit may have found damage.
-        self.context.rebuilder.get().filter(|_| self.plan.is_complete).inspect(|it| it.wait_for_writes());
+        self.context.regenerator.get().filter(|_| self.plan.is_complete).inspect(|it| it.wait_for_writes());
         Ok(())
     }
 
@@ -481,7 +481,8 @@ impl Agent {
         let has_ended = !(self.is_aborting() || self.is_halted);
         // The final check waits for a recovery that has begun, and on one machine nothing starts the agent again for that.
         let awaits_recovery = self.is_halted && !self.is_aborting() && self.context.bundle.is_none();
-        let is_rebuilding = has_ended && self.context.rebuilder.get().is_some_and(|rebuilder| !rebuilder.is_complete());
+        let is_rebuilding =
+            has_ended && self.context.regenerator.get().is_some_and(|regenerator| !regenerator.is_complete());
         if self.state.phase == HostPhase::Stopping
             && !is_rebuilding
             && !awaits_recovery

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use slotsim_control::held_bound::get_released_time;
 use slotsim_control::resources::read_thread_activity;
-use slotsim_rebuild::Rebuilder;
+use slotsim_regeneration::Regenerator;
 use slotsim_supervisor::{Failure, HostLoad, Input};
 use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{NodeId, ProtocolTime};
@@ -29,7 +29,7 @@ impl Agent {
         }
         if !self.is_halted
             && self.replay.is_none()
-            && self.context.rebuilder.get().is_some_and(Rebuilder::is_catalog_damaged)
+            && self.context.regenerator.get().is_some_and(Regenerator::is_catalog_damaged)
         {
             self.request_recovery();
         }
@@ -117,7 +117,7 @@ impl Agent {
         for id in diagnosis.timed_out_nodes {
             self.nodes.entry(id).and_modify(HostedNode::end_hung_process);
         }
-        let rebuild_cause = self.context.rebuilder.get().and_then(Rebuilder::get_wait_cause);
+        let rebuild_cause = self.context.regenerator.get().and_then(Regenerator::get_wait_cause);
         let write_error = self.context.supervisor.get_write_error();
         let is_at_deadline = self.get_checkpoint_deadline() == Some(clock.get_watermark());
         let wait_cause = (write_error.map(|error| format!("the disk ({error})")).or(diagnosis.wait_cause))
@@ -138,8 +138,8 @@ impl Agent {
 
     pub(super) fn report_load(&mut self) {
         let busy_share = self.load_meter.take_busy_share().filter(|_| self.replay.is_none() && !self.is_halted);
-        if let Some((generation, rebuilder)) = self.state.generation.zip(self.context.rebuilder.get()) {
-            let is_rebuilding = self.replay.is_some() || !rebuilder.is_complete();
+        if let Some((generation, regenerator)) = self.state.generation.zip(self.context.regenerator.get()) {
+            let is_rebuilding = self.replay.is_some() || !regenerator.is_complete();
             let load =
                 HostLoad { generation, is_rebuilding, is_stopped: self.get_running_time().is_none(), busy_share };
             self.context.supervisor.send_input(Input::Load(load));
@@ -155,11 +155,11 @@ impl Agent {
         self.record_repairs(self.nodes.keys().copied().filter(is_repaired));
         self.state.replay_time = self.replay.as_ref().map(|replay| clock.get_watermark().max(replay.start_time));
         self.state.blocked_answer_count = clock.switch.read_scheduler(|scheduler| scheduler.get_blocked_answer_count());
-        if let Some(rebuilder) = self.context.rebuilder.get() {
+        if let Some(regenerator) = self.context.regenerator.get() {
             let time = self.plan.get_time().unwrap_or(ProtocolTime::ZERO);
-            self.state.damaged_stores.extend(rebuilder.take_damaged_nodes().into_iter().map(|node| (time, node)));
-            self.state.rebuild_step_count = rebuilder.get_step_count();
-            if let Err(error) = rebuilder.check_shards() {
+            self.state.damaged_stores.extend(regenerator.take_damaged_nodes().into_iter().map(|node| (time, node)));
+            self.state.rebuild_step_count = regenerator.get_step_count();
+            if let Err(error) = regenerator.check_shards() {
                 self.handle_shard_shortage(&error);
             }
         }

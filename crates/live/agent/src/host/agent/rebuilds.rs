@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use slotsim_control::stopwatch::{ChangeTimer, Stopwatch};
-use slotsim_rebuild::is_unrebuilt;
+use slotsim_regeneration::is_unrebuilt;
 use slotsim_supervisor::{GenerationId, Input, Lineage};
 use slotsim_types::NodeId;
 
@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 impl Agent {
     /// Answers [`slotsim_supervisor::Output::FinishRebuild`].
     pub(super) fn finish_rebuild(&mut self, generation: GenerationId, mut nodes: BTreeSet<NodeId>) {
-        // Outside a replay the rebuilder is already writing the stores.
+        // Outside a replay the regenerator is already writing the stores.
         let log = self.plan.log.clone().filter(|_| self.replay.is_some());
         if let Some(replay) = &mut self.replay {
             // The catalog of the checkpoint would restore what a later fault has erased.
@@ -63,17 +63,18 @@ impl JobContext {
     fn start_rebuild(&self, lineage: &Lineage, nodes: &BTreeSet<NodeId>) -> Result<()> {
         let preparation = self.load_checkpoint(lineage, &Vec::from_iter(nodes.iter().copied()))?;
         ensure!(matches!(preparation, Preparation::Ready(..)), "the checkpoint cannot be loaded");
-        self.get_rebuilder().map(|rebuilder| rebuilder.rebuild_from_checkpoint())
+        self.get_regenerator().map(|regenerator| regenerator.rebuild_from_checkpoint())
     }
 
     fn wait_for_rebuild(&self, nodes: &BTreeSet<NodeId>, idle_timeout: Duration) -> Result<()> {
-        let (rebuilder, mut stopwatch, mut timer) = (self.get_rebuilder()?, Stopwatch::start(), ChangeTimer::default());
+        let (regenerator, mut stopwatch, mut timer) =
+            (self.get_regenerator()?, Stopwatch::start(), ChangeTimer::default());
         while !nodes.iter().all(|&node| self.is_store_rebuilt(node)) {
-            rebuilder.check_shards()?;
+            regenerator.check_shards()?;
             ensure!(
-                timer.measure_age(rebuilder.get_step_count(), stopwatch.read_time()) < idle_timeout,
+                timer.measure_age(regenerator.get_step_count(), stopwatch.read_time()) < idle_timeout,
                 "{} has made no progress for {idle_timeout:?}",
-                rebuilder.get_wait_cause().unwrap_or("the rebuild".into())
+                regenerator.get_wait_cause().unwrap_or("the rebuild".into())
             );
             sleep(POLL_INTERVAL);
         }

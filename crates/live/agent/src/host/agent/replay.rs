@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::retry_step_while_full;
 use slotsim_node::ReplayOutcome;
-use slotsim_rebuild::ShardShortage;
+use slotsim_regeneration::ShardShortage;
 use slotsim_supervisor::{CheckpointId, GenerationId, Input, Lineage, Party, Replay};
 use slotsim_types::{NodeId, ProtocolTime};
 
@@ -212,7 +212,7 @@ impl Agent {
         for node in self.nodes.values_mut() {
             node.leave_replay(self.active_faults[node.id.as_usize()], outcomes[&node.id]);
         }
-        self.context.get_rebuilder()?.finish_replay();
+        self.context.get_regenerator()?.finish_replay();
         self.missed_restarts.clear();
         self.error_exits.has_finished_replay = true;
         (self.replay, self.is_report_due) = (None, true);

@@ -82,7 +82,7 @@ impl Agent {
         if self.state.generation.is_some() {
             let is_unrepaired = |&id: &_| {
                 self.context.stores.get_report(id).is_some_and(|report| report.is_unrepaired)
-                    || self.context.rebuilder.get().is_some_and(|rebuilder| rebuilder.is_store_incomplete(id))
+                    || self.context.regenerator.get().is_some_and(|regenerator| regenerator.is_store_incomplete(id))
             };
             self.state.unrepaired_nodes = self.nodes.keys().copied().filter(is_unrepaired).collect();
         }

@@ -1,10 +1,10 @@
-//! What the threads of a rebuilder share.
+//! What the threads of a regenerator share.
 
 use crate::catalog::Catalog;
 use crate::damage_flags::DamageFlags;
 use crate::decoder::Decoder;
 use crate::demand::DemandDecoder;
-use crate::host_files::HostFiles;
+use crate::host_files::HostStores;
 use crate::hosts::ShardShortage;
 use crate::retention::Retention;
 use anyhow::Result;
@@ -149,7 +149,7 @@ impl State {
 }
 
 pub struct Shared {
-    pub files: HostFiles,
+    pub files: HostStores,
     pub demand: DemandDecoder,
     /// Nonblocking.
     pub reports: UnixDatagram,

@@ -1,4 +1,4 @@
-//! The Unix sockets of a host's rebuilder, and their messages.
+//! The Unix sockets of a host's regenerator, and their messages.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_store::ArchiveExtent;

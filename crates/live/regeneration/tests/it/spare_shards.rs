@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, LOST_NODES};
 use crate::wait_for_rebuild;
-use slotsim_rebuild::{SavedCatalog, check_rebuild_counts};
+use slotsim_regeneration::{SavedCatalog, check_rebuild_counts};
 use slotsim_store::{DamagePlanFile, DiskFault, apply_disk_fault};
 use slotsim_types::{Bitmap, NodeId, ProtocolTime};
 use std::fs;
@@ -43,7 +43,7 @@ fn host_that_is_lost_after_a_disk_fault_since_the_checkpoint_is_rebuilt() {
     let catalogs = [0, 2].map(|host_index| cluster.save_catalog(host_index));
     for node in [2, 3].map(NodeId) {
         cluster.stores.remove(&node).unwrap().save_checkpoint(ProtocolTime::from_nanos(1)).unwrap();
-        cluster.rebuilders[1].suspend_store(node);
+        cluster.regenerators[1].suspend_store(node);
         let (directory, backup) = (cluster.get_directory(node), cluster.connect_backup(node).backup);
         let path = &directory.with_extension("plan");
         let plan_file = DamagePlanFile { path, fault_time: ProtocolTime::from_nanos(2) };

@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, wait_until};
 use crate::spare_shards::commit_blocks_with_crash;
-use slotsim_rebuild::{CatalogPart, SavedCatalog, SlotShards, check_rebuild_counts, mark_unrebuilt};
+use slotsim_regeneration::{CatalogPart, SavedCatalog, SlotShards, check_rebuild_counts, mark_unrebuilt};
 use slotsim_store::{Store, StoreCheckpoint};
 use slotsim_types::{Bitmap, NodeId, ProtocolTime};
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +27,7 @@ fn take_checkpoint(cluster: &mut Cluster) -> Checkpoint {
         let files = catalog.list_file_lengths().into_iter().map(read_file).collect();
         (catalog, files)
     };
-    let parts = (0..cluster.rebuilders.len()).map(save_part).collect();
+    let parts = (0..cluster.regenerators.len()).map(save_part).collect();
     let stores = cluster.stores.values_mut().map(|store| store.save_checkpoint(CHECKPOINT_TIME).unwrap()).collect();
     Checkpoint { node_hosts: cluster.node_hosts, parts, stores }
 }
@@ -69,7 +69,7 @@ fn assert_nodes_move(cluster: &mut Cluster, checkpoint: &Checkpoint, lost_host: 
         let parts = owners.iter().zip(&restore_files);
         let parts =
             parts.map(|(&owner, restore_files)| CatalogPart { catalog: &checkpoint.parts[owner].0, restore_files });
-        cluster.rebuilders[host].start_replay(cluster.create_hosts(0..7), &nodes, &Vec::from_iter(parts)).unwrap();
+        cluster.regenerators[host].start_replay(cluster.create_hosts(0..7), &nodes, &Vec::from_iter(parts)).unwrap();
     }
     for node in moved_nodes.iter() {
         cluster.stores.remove(&node);
@@ -84,15 +84,15 @@ fn assert_nodes_move(cluster: &mut Cluster, checkpoint: &Checkpoint, lost_host: 
         store.finish_replay(None).unwrap();
         cluster.stores.insert(node, store);
     }
-    let rebuilders = Vec::from_iter(BTreeSet::from(node_hosts).into_iter().map(|host| &cluster.rebuilders[host]));
+    let regenerators = Vec::from_iter(BTreeSet::from(node_hosts).into_iter().map(|host| &cluster.regenerators[host]));
     // One host at a time, so that none decodes from the stores that a later one rebuilds.
-    for rebuilder in rebuilders.iter().rev() {
-        rebuilder.finish_replay();
+    for regenerator in regenerators.iter().rev() {
+        regenerator.finish_replay();
         wait_until("the host has rebuilt its stores", || {
-            rebuilder.check_shards().map(|()| rebuilder.is_complete()).unwrap()
+            regenerator.check_shards().map(|()| regenerator.is_complete()).unwrap()
         });
     }
-    wait_until("every host has seen that", || !rebuilders.iter().any(|it| it.are_shards_needed()));
+    wait_until("every host has seen that", || !regenerators.iter().any(|it| it.are_shards_needed()));
     assert_eq!(Vec::from_iter(moved_nodes.iter().map(|node| cluster.read_files(node))), expected_files);
 }
 
@@ -127,11 +127,11 @@ fn second_of_four_hosts_that_is_lost_before_the_next_checkpoint_is_rebuilt() {
 fn checkpoint_waits_for_a_rebuild_only_if_the_other_stores_lack_shards() {
     let mut cluster = Cluster::start(None, 3000);
     cluster.commit_everywhere(1..=20);
-    let rebuilder = &cluster.rebuilders[2];
+    let regenerator = &cluster.regenerators[2];
     let results = [2, 3].map(|index| {
         mark_unrebuilt(&cluster.get_directory(NodeId(index))).unwrap();
-        rebuilder.finish_replay();
-        rebuilder.add_spare_shards(&mut rebuilder.save_catalog(CHECKPOINT_TIME).unwrap()).unwrap()
+        regenerator.finish_replay();
+        regenerator.add_spare_shards(&mut regenerator.save_catalog(CHECKPOINT_TIME).unwrap()).unwrap()
     });
     assert_eq!(results, [true, false]);
 }

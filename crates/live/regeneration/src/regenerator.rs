@@ -4,7 +4,7 @@ use crate::catalog::{Catalog, CatalogIndex, SavedCatalog};
 use crate::damage_flags::DamageFlags;
 use crate::decoder::Decoder;
 use crate::entry_file::{EntryFile, PrefixHasher};
-use crate::host_files::HostFiles;
+use crate::host_files::HostStores;
 use crate::hosts::Hosts;
 use crate::messages::{DAMAGE_FILE_NAME, DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
 use crate::service::{poll_custody_windows, receive_reports, serve_queries};
@@ -34,7 +34,7 @@ pub struct CatalogPart<'a> {
 }
 
 /// Its threads run until the process ends.
-pub struct Rebuilder {
+pub struct Regenerator {
     shared: Arc<Shared>,
     backend: Arc<RealBackend>,
     run_directory: PathBuf,
@@ -47,9 +47,9 @@ fn create_entry_file(run_directory: &Path, epoch: u64) -> io::Result<EntryFile> 
     EntryFile::open(run_directory, format!("{DIRECTORY_NAME}/entries-{epoch}.bin"))
 }
 
-impl Rebuilder {
+impl Regenerator {
     /// Starts with an empty catalog. `files` are the stores of this host.
-    pub fn start(files: HostFiles, backend: Arc<RealBackend>) -> io::Result<Rebuilder> {
+    pub fn start(files: HostStores, backend: Arc<RealBackend>) -> io::Result<Regenerator> {
         let run_directory = &files.run_directory.clone();
         let directory = SocketDirectory::create(&run_directory.join(DIRECTORY_NAME))?;
         let listener = directory.bind_unlinked(QUERY_SOCKET_NAME, UnixListener::bind)?;
@@ -80,7 +80,7 @@ impl Rebuilder {
             create_thread("windows").spawn(move || poll_custody_windows(&poller))?;
         }
         let (catalog_hasher, spare_files) = (Mutex::default(), Arc::new(SpareFiles::new(run_directory)));
-        Ok(Rebuilder { shared, backend, run_directory: run_directory.into(), catalog_hasher, spare_files })
+        Ok(Regenerator { shared, backend, run_directory: run_directory.into(), catalog_hasher, spare_files })
     }
 
     /// Replaces the catalog by what the stores of `nodes` hold, which restart from their disks.
@@ -133,13 +133,13 @@ impl Rebuilder {
     }
 
     /// Adds to `catalog` the shards that a rebuild of this host's stores would not find on the other hosts. Returns false
-    /// if the previous checkpoint must stay in use while [`Rebuilder::are_shards_needed`].
+    /// if the previous checkpoint must stay in use while [`Regenerator::are_shards_needed`].
     pub fn add_spare_shards(&self, catalog: &mut SavedCatalog) -> Result<bool> {
         let files = update_spare_files(&self.shared, &self.spare_files, &catalog.load_index()?)?;
         Ok(files.map(|files| catalog.spare_files = files).is_some())
     }
 
-    /// Makes the next [`Rebuilder::add_spare_shards`] verify every spare file, because a checkpoint will hash or copy them again.
+    /// Makes the next [`Regenerator::add_spare_shards`] verify every spare file, because a checkpoint will hash or copy them again.
     pub fn request_spare_scrub(&self) {
         self.spare_files.request_full_scrub();
     }
@@ -166,7 +166,7 @@ impl Rebuilder {
     }
 
     /// Rewinds the catalog to the checkpoint of `parts`, or to genesis if there are none. No store is written until
-    /// [`Rebuilder::finish_replay`]. `nodes` are all that the host runs from now on.
+    /// [`Regenerator::finish_replay`]. `nodes` are all that the host runs from now on.
     pub fn start_replay(&self, hosts: Arc<dyn Hosts>, nodes: &[NodeId], parts: &[CatalogPart]) -> Result<()> {
         let (mut state, mut node_count) = (self.shared.start_epoch(), 0);
         let mut backlog = std::mem::take(&mut state.backlog);
@@ -211,7 +211,7 @@ impl Rebuilder {
         self.shared.backlog_condition.notify_one();
     }
 
-    /// Like [`Rebuilder::finish_replay`] directly after [`Rebuilder::start_replay`], for nodes that are down and do not replay.
+    /// Like [`Regenerator::finish_replay`] directly after [`Regenerator::start_replay`], for nodes that are down and do not replay.
     /// Their stores must have everything that follows the checkpoint.
     pub fn rebuild_from_checkpoint(&self) {
         self.shared.lock_state().detached_nodes.clear();
@@ -277,7 +277,7 @@ impl Rebuilder {
     }
 }
 
-impl Drop for Rebuilder {
+impl Drop for Regenerator {
     fn drop(&mut self) {
         // The next process deletes what remains.
         _ = fs::remove_dir_all(self.run_directory.join(DIRECTORY_NAME));

@@ -1,4 +1,4 @@
-//! The connection of a node or of the audit to the rebuilder of its host.
+//! The connection of a node or of the audit to the regenerator of its host.
 
 use crate::damage_flags::read_damage_flag;
 use crate::messages::{
@@ -20,23 +20,23 @@ use std::thread;
 use std::time::Instant;
 
 #[derive(Debug)]
-pub struct RebuildClient {
+pub struct RegenerationClient {
     directory: SocketDirectory,
     reports: UnixDatagram,
     fingerprints: File,
     damage_flags: File,
 }
 
-impl RebuildClient {
-    /// Fails unless a [`Rebuilder`](crate::Rebuilder) runs in `run_directory`.
-    pub fn connect(run_directory: &Path) -> io::Result<RebuildClient> {
+impl RegenerationClient {
+    /// Fails unless a [`Regenerator`](crate::Regenerator) runs in `run_directory`.
+    pub fn connect(run_directory: &Path) -> io::Result<RegenerationClient> {
         let path = run_directory.join(DIRECTORY_NAME);
         let (directory, reports) = (SocketDirectory::open(&path).map_err(add_file_name(""))?, UnixDatagram::unbound()?);
         (directory.read_unlinked_path(REPORT_SOCKET_NAME).and_then(|socket_path| reports.connect(socket_path)))
             .map_err(add_file_name(REPORT_SOCKET_NAME))?;
         let open_file = |name| File::open(path.join(name)).map_err(add_file_name(name));
         let (fingerprints, damage_flags) = (open_file(FINGERPRINT_FILE_NAME)?, open_file(DAMAGE_FILE_NAME)?);
-        Ok(RebuildClient { directory, reports, fingerprints, damage_flags })
+        Ok(RegenerationClient { directory, reports, fingerprints, damage_flags })
     }
 
     /// Returns the backup of the store of `node`.
@@ -49,7 +49,7 @@ impl RebuildClient {
         self.send_query(&Query::Holders(validators, payload))
     }
 
-    /// Like [`RebuildClient::filter_holders`], but it returns only the validators whose shards it has rebuilt.
+    /// Like [`RegenerationClient::filter_holders`], but it returns only the validators whose shards it has rebuilt.
     pub fn restore_shards(&self, validators: Bitmap, payload: PayloadId) -> io::Result<Bitmap> {
         self.send_query(&Query::RestoreShards(validators, payload))
     }
@@ -82,7 +82,7 @@ fn add_file_name(name: &str) -> impl Fn(io::Error) -> io::Error {
 
 #[derive(Debug)]
 struct NodeBackup {
-    client: RebuildClient,
+    client: RegenerationClient,
     node: NodeId,
 }
 

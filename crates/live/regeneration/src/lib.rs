@@ -5,9 +5,9 @@
 //! Shards are decoded from the files of the other validators, whether those are up or down. If the other hosts have too
 //! few shards of a payload, a host adds *spare shards* from its own stores to its checkpoint.
 //!
-//! - [`Rebuilder`] runs in a host's agent. It keeps the catalog, answers reads, and writes the files in the background.
-//! - [`RebuildClient`] connects a node's store, or the checker's audit, to it.
-//! - [`HostFiles`] answers the [`HostRequest`]s of other hosts and of [`check_shard_counts`].
+//! - [`Regenerator`] runs in a host's agent. It keeps the catalog, answers reads, and writes the files in the background.
+//! - [`RegenerationClient`] connects a node's store, or the checker's audit, to it.
+//! - [`HostStores`] answers the [`HostRequest`]s of other hosts and of [`check_shard_counts`].
 
 #![forbid(unsafe_code)]
 
@@ -22,7 +22,7 @@ mod host_files;
 mod hosts;
 mod marker;
 mod messages;
-mod rebuilder;
+mod regenerator;
 mod retention;
 mod service;
 mod shared;
@@ -31,10 +31,10 @@ mod spare_selection;
 mod writer;
 
 pub use catalog::SavedCatalog;
-pub use client::RebuildClient;
+pub use client::RegenerationClient;
 pub use count::{check_rebuild_counts, check_shard_counts, list_unexpired_slots};
-pub use host_files::{HostFiles, HostRequest, ShardSources};
+pub use host_files::{HostRequest, HostStores, ShardSources};
 pub use hosts::{Hosts, ShardShortage};
 pub use marker::{is_unrebuilt, mark_unrebuilt};
-pub use rebuilder::{CatalogPart, Rebuilder};
+pub use regenerator::{CatalogPart, Regenerator};
 pub use spare_files::SlotShards;

@@ -3,8 +3,8 @@
 use crate::common::{create_aggregate, create_child, create_genesis};
 use anyhow::{Result, ensure};
 use slotsim_backend::RealBackend;
-use slotsim_rebuild::{
-    CatalogPart, HostFiles, HostRequest, Hosts, RebuildClient, Rebuilder, SavedCatalog, mark_unrebuilt,
+use slotsim_regeneration::{
+    CatalogPart, HostRequest, HostStores, Hosts, RegenerationClient, Regenerator, SavedCatalog, mark_unrebuilt,
 };
 use slotsim_store::{ExternalPaths, Reader, Store, StoreError};
 use slotsim_types::*;
@@ -37,7 +37,7 @@ pub struct Network {
 struct TestHosts {
     hosts: Vec<(usize, Bitmap)>,
     source_hosts: Vec<(usize, Bitmap)>,
-    files: Vec<HostFiles>,
+    files: Vec<HostStores>,
     network: Arc<Network>,
 }
 
@@ -68,13 +68,13 @@ impl Hosts for TestHosts {
 pub struct Cluster {
     pub config: Arc<Config>,
     pub stores: BTreeMap<NodeId, Store>,
-    pub rebuilders: Vec<Rebuilder>,
+    pub regenerators: Vec<Regenerator>,
     pub network: Arc<Network>,
     pub chain: Vec<(Arc<Block>, Arc<dyn EncodedPayload>)>,
     pub node_hosts: [usize; 7],
     /// The stores that moved nodes have left, with the index of their host.
     pub previous_stores: Vec<(usize, NodeId)>,
-    files: Vec<HostFiles>,
+    files: Vec<HostStores>,
     pub directories: Vec<TempDir>,
 }
 
@@ -107,15 +107,16 @@ impl Cluster {
         let files = Vec::from_iter(roots.map(|root| {
             let moved_stores =
                 Vec::from_iter((0..7).map(NodeId).map(|node| (node, root.join(format!("{node}.moved")))));
-            HostFiles::new(&root.clone(), config.clone(), move |node| root.join(node.to_string()))
+            HostStores::new(&root.clone(), config.clone(), move |node| root.join(node.to_string()))
                 .with_moved_stores(move || Ok(moved_stores.iter().filter(|it| it.1.exists()).cloned().collect()))
         }));
-        let rebuilders = files.iter().map(|files| Rebuilder::start(files.clone(), backend.clone()).unwrap()).collect();
+        let regenerators =
+            files.iter().map(|files| Regenerator::start(files.clone(), backend.clone()).unwrap()).collect();
         let (stores, network, previous_stores) = Default::default();
         let mut cluster =
-            Cluster { config, stores, rebuilders, network, chain, node_hosts, previous_stores, files, directories };
-        for (host_index, rebuilder) in cluster.rebuilders.iter().enumerate() {
-            rebuilder.restart_from_stores(cluster.create_hosts(0..7), &cluster.list_nodes(host_index)).unwrap();
+            Cluster { config, stores, regenerators, network, chain, node_hosts, previous_stores, files, directories };
+        for (host_index, regenerator) in cluster.regenerators.iter().enumerate() {
+            regenerator.restart_from_stores(cluster.create_hosts(0..7), &cluster.list_nodes(host_index)).unwrap();
         }
         (0..7).for_each(|index| cluster.open_store(NodeId(index)));
         cluster
@@ -147,7 +148,7 @@ impl Cluster {
     }
 
     pub fn connect_backup(&self, node: NodeId) -> ExternalPaths {
-        let backup = RebuildClient::connect(self.get_root(node)).unwrap().into_backup(node).unwrap();
+        let backup = RegenerationClient::connect(self.get_root(node)).unwrap().into_backup(node).unwrap();
         ExternalPaths { backup: Some(backup), ..Default::default() }
     }
 
@@ -181,15 +182,15 @@ impl Cluster {
     }
 
     pub fn save_catalog(&self, host_index: usize) -> SavedCatalog {
-        let mut catalog = self.rebuilders[host_index].save_catalog(ProtocolTime::from_nanos(1)).unwrap();
-        assert!(self.rebuilders[host_index].add_spare_shards(&mut catalog).unwrap());
+        let mut catalog = self.regenerators[host_index].save_catalog(ProtocolTime::from_nanos(1)).unwrap();
+        assert!(self.regenerators[host_index].add_spare_shards(&mut catalog).unwrap());
         catalog
     }
 
     /// Takes a checkpoint, loses host 2, and starts to replay its nodes on host 0.
     pub fn lose_host(&mut self) {
         let catalogs =
-            [0, 2].map(|host_index| self.rebuilders[host_index].save_catalog(ProtocolTime::from_nanos(1)).unwrap());
+            [0, 2].map(|host_index| self.regenerators[host_index].save_catalog(ProtocolTime::from_nanos(1)).unwrap());
         self.lose_host_at_checkpoint(&catalogs);
     }
 
@@ -203,7 +204,7 @@ impl Cluster {
             catalogs[1].list_file_lengths().into_iter().try_for_each(copy_file)
         };
         let parts = catalogs.each_ref().map(|catalog| CatalogPart { catalog, restore_files: &restore_files });
-        self.rebuilders[0].start_replay(self.create_hosts(0..7), &self.list_nodes(0), &parts).unwrap();
+        self.regenerators[0].start_replay(self.create_hosts(0..7), &self.list_nodes(0), &parts).unwrap();
         fs::remove_dir_all(&self.directories[2]).unwrap();
         for (node, checkpoint) in LOST_NODES.into_iter().zip(&checkpoints) {
             let (directory, paths) = (self.get_directory(node), self.connect_backup(node));
@@ -215,7 +216,7 @@ impl Cluster {
 
     pub fn finish_replay(&mut self) {
         LOST_NODES.iter().for_each(|node| self.stores.get_mut(node).unwrap().finish_replay(None).unwrap());
-        self.rebuilders[0].finish_replay();
+        self.regenerators[0].finish_replay();
     }
 
     fn collect_contents(&self, read: impl Fn(Read) -> Result<ReadResult, StoreError>) -> Contents {

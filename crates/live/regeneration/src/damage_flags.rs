@@ -1,6 +1,6 @@
 //! The file that shows which of a host's stores have suspected or known damage that is not rebuilt yet.
 //!
-//! It has one byte for each node. A node's API reads it for each status request, so an answer never waits for the rebuilder.
+//! It has one byte for each node. A node's API reads it for each status request, so an answer never waits for the regenerator.
 
 use slotsim_types::NodeId;
 use std::collections::BTreeSet;

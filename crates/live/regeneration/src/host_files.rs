@@ -1,6 +1,6 @@
 //! Reads the stores of one host for a rebuild, whether their nodes are up or down.
 
-use crate::client::RebuildClient;
+use crate::client::RegenerationClient;
 use crate::marker::is_unrebuilt;
 use crate::messages::Query;
 use crate::retention::CustodyWindows;
@@ -52,7 +52,7 @@ impl HostRequest {
 }
 
 #[derive(Clone)]
-pub struct HostFiles {
+pub struct HostStores {
     pub(crate) run_directory: PathBuf,
     pub(crate) config: Arc<Config>,
     pub(crate) get_data_directory: Arc<dyn Fn(NodeId) -> PathBuf + Send + Sync>,
@@ -61,13 +61,13 @@ pub struct HostFiles {
 
 type ListMovedStores = dyn Fn() -> io::Result<Vec<(NodeId, PathBuf)>> + Send + Sync;
 
-impl HostFiles {
+impl HostStores {
     pub fn new(
         run_directory: &Path,
         config: Arc<Config>,
         get_data_directory: impl Fn(NodeId) -> PathBuf + Send + Sync + 'static,
-    ) -> HostFiles {
-        HostFiles {
+    ) -> HostStores {
+        HostStores {
             run_directory: run_directory.into(),
             config,
             get_data_directory: Arc::new(get_data_directory),
@@ -79,8 +79,8 @@ impl HostFiles {
     pub fn with_moved_stores(
         self,
         list_stores: impl Fn() -> io::Result<Vec<(NodeId, PathBuf)>> + Send + Sync + 'static,
-    ) -> HostFiles {
-        HostFiles { list_moved_stores: Arc::new(list_stores), ..self }
+    ) -> HostStores {
+        HostStores { list_moved_stores: Arc::new(list_stores), ..self }
     }
 
     pub(crate) fn open_archive(&self, node: NodeId) -> ArchiveFiles {
@@ -99,16 +99,17 @@ impl HostFiles {
             }
             HostRequest::ListHolders { slots, sources } => borsh::to_vec(&self.list_holders(nodes, slots, *sources)?),
             HostRequest::ReadSpareShards(payload) => borsh::to_vec(
-                &RebuildClient::connect(&self.run_directory)?
+                &RegenerationClient::connect(&self.run_directory)?
                     .send_query::<Vec<Fragment>>(&Query::SpareShards(nodes.clone(), *payload))?,
             ),
             HostRequest::ListBlocks { after_slot } => borsh::to_vec(&self.list_blocks(nodes, *after_slot)?),
             HostRequest::FindCustodyStart => borsh::to_vec(&self.find_custody_start(nodes)?),
             HostRequest::ListCustodyWindows => borsh::to_vec(
-                &RebuildClient::connect(&self.run_directory)?.send_query::<CustodyWindows>(&Query::CustodyWindows)?,
+                &RegenerationClient::connect(&self.run_directory)?
+                    .send_query::<CustodyWindows>(&Query::CustodyWindows)?,
             ),
             &HostRequest::SumHeldStake { last_slot, skips_unrebuilt } => borsh::to_vec(
-                &RebuildClient::connect(&self.run_directory)?
+                &RegenerationClient::connect(&self.run_directory)?
                     .send_query::<Vec<usize>>(&Query::HeldStake { last_slot, skips_unrebuilt })?,
             ),
             HostRequest::HasUnrebuiltStore => borsh::to_vec(&nodes.iter().any(|node| self.is_unrebuilt(node))),

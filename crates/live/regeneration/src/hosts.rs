@@ -17,7 +17,7 @@ pub trait Hosts: Send + Sync {
     /// Returns the number of hosts in the generation. Unlike [`Hosts::list_hosts`], it includes those without nodes.
     fn get_member_count(&self) -> usize;
 
-    /// Returns the result of [`HostFiles::answer_request`](crate::HostFiles::answer_request) on host `host_index`.
+    /// Returns the result of [`HostStores::answer_request`](crate::HostStores::answer_request) on host `host_index`.
     fn send_request(&self, host_index: usize, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>>;
 }
 

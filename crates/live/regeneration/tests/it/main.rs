@@ -8,8 +8,8 @@ mod moves;
 mod spare_shards;
 
 use cluster::{Cluster, LOST_NODES, wait_until};
-use slotsim_rebuild::{
-    CatalogPart, HostRequest, RebuildClient, ShardSources, check_shard_counts, is_unrebuilt, list_unexpired_slots,
+use slotsim_regeneration::{
+    CatalogPart, HostRequest, RegenerationClient, ShardSources, check_shard_counts, is_unrebuilt, list_unexpired_slots,
 };
 use slotsim_store::{DiskFault, apply_disk_fault};
 use slotsim_types::*;
@@ -31,9 +31,9 @@ fn start_cluster(payload_bytes: u32) -> Cluster {
 
 fn wait_for_rebuild(cluster: &Cluster) {
     wait_until("the rebuild completes", || {
-        cluster.rebuilders[0].is_complete() && !cluster.rebuilders[0].are_shards_needed()
+        cluster.regenerators[0].is_complete() && !cluster.regenerators[0].are_shards_needed()
     });
-    cluster.rebuilders[0].check_shards().unwrap();
+    cluster.regenerators[0].check_shards().unwrap();
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn lost_stores_read_as_before_at_once_and_get_their_files_back_from_one_decoding
     assert_eq!(LOST_NODES.map(|node| cluster.read_files(node)), expected_files);
     assert_eq!(cluster.network.requested_payload_count.load(Ordering::SeqCst), proven_count);
     assert!(!LOST_NODES.iter().any(|&node| is_unrebuilt(&cluster.get_directory(node))));
-    assert_eq!(cluster.rebuilders[0].take_damaged_nodes(), []);
+    assert_eq!(cluster.regenerators[0].take_damaged_nodes(), []);
 }
 
 #[test]
@@ -61,12 +61,12 @@ fn rebuild_that_a_failed_replay_has_interrupted_ends_while_the_nodes_are_down() 
     let expected = LOST_NODES.map(|node| cluster.read_files(node));
     cluster.lose_host();
     LOST_NODES.iter().for_each(|node| cluster.stores.remove(node).unwrap().finish_replay(None).unwrap());
-    let catalog = cluster.rebuilders[0].save_catalog(ProtocolTime::from_nanos(2)).unwrap();
+    let catalog = cluster.regenerators[0].save_catalog(ProtocolTime::from_nanos(2)).unwrap();
     let part = CatalogPart { catalog: &catalog, restore_files: &|_| panic!("the host has every entry") };
-    cluster.rebuilders[0].start_replay(cluster.create_hosts(0..7), &LOST_NODES, &[part]).unwrap();
+    cluster.regenerators[0].start_replay(cluster.create_hosts(0..7), &LOST_NODES, &[part]).unwrap();
     assert!(!cluster.get_directory(LOST_NODES[0]).join(SHARD_FILE).exists());
 
-    cluster.rebuilders[0].rebuild_from_checkpoint();
+    cluster.regenerators[0].rebuild_from_checkpoint();
     wait_for_rebuild(&cluster);
     assert_eq!(LOST_NODES.map(|node| cluster.read_files(node)), expected);
     assert!(!LOST_NODES.iter().any(|&node| is_unrebuilt(&cluster.get_directory(node))));
@@ -90,7 +90,7 @@ fn more_queries_than_connections_get_an_answer_while_a_decoding_waits() {
     cluster.lose_host();
     let (node, payload, network) = (LOST_NODES[2], cluster.chain[0].1.get_id(), cluster.network.clone());
     let (reader, guard) = (cluster.stores[&node].get_reader(), network.response_lock.lock().unwrap());
-    let client = RebuildClient::connect(cluster.get_root(node)).unwrap();
+    let client = RegenerationClient::connect(cluster.get_root(node)).unwrap();
     std::thread::scope(|scope| {
         let readers = Vec::from_iter((0..120).map(|_| scope.spawn(|| reader.read_shard(payload))));
         assert!(client.is_replaying().unwrap());
@@ -107,16 +107,18 @@ fn rebuild_waits_for_an_unreachable_host_while_the_store_restarts_and_is_audited
     cluster.network.is_partitioned.store(true, Ordering::SeqCst);
     cluster.lose_host();
     cluster.finish_replay();
-    wait_until("the rebuild waits", || cluster.rebuilders[0].get_wait_cause().is_some_and(|it| it.contains("host 1")));
+    wait_until("the rebuild waits", || {
+        cluster.regenerators[0].get_wait_cause().is_some_and(|it| it.contains("host 1"))
+    });
     let get_payload = |slot| cluster.chain.iter().find(|it| it.0.slot == Slot(slot)).unwrap().1.get_id();
     assert!(cluster.stores[&node].read(Read::Shard(get_payload(1))).unwrap_err().is_rebuild_pending());
-    let client = RebuildClient::connect(cluster.get_root(node)).unwrap();
+    let client = RegenerationClient::connect(cluster.get_root(node)).unwrap();
     let holders = client.filter_holders(Bitmap::from_iter(LOST_NODES), get_payload(31)).unwrap();
     assert_eq!(Vec::from_iter(holders.iter()), LOST_NODES[1..]);
     cluster.stores.remove(&node);
     cluster.open_store(node);
     assert_eq!(cluster.stores[&node].get_loss_description(), None);
-    assert!(!cluster.rebuilders[0].is_complete() && is_unrebuilt(&cluster.get_directory(node)));
+    assert!(!cluster.regenerators[0].is_complete() && is_unrebuilt(&cluster.get_directory(node)));
 
     cluster.network.is_partitioned.store(false, Ordering::SeqCst);
     wait_for_rebuild(&cluster);
@@ -133,8 +135,8 @@ fn rebuild_names_the_payload_of_which_too_few_shards_remain() {
         fs::remove_file(cluster.get_directory(node).join(name)).unwrap();
     }
     cluster.finish_replay();
-    wait_until("the rebuild fails", || cluster.rebuilders[0].check_shards().is_err());
-    let message = format!("{:#}", cluster.rebuilders[0].check_shards().unwrap_err());
+    wait_until("the rebuild fails", || cluster.regenerators[0].check_shards().is_err());
+    let message = format!("{:#}", cluster.regenerators[0].check_shards().unwrap_err());
     assert!(message.contains("2 shards of the payload of slot") && message.contains("3 are required"), "{message}");
 }
 
@@ -148,7 +150,7 @@ fn final_audit_counts_an_absent_shard_only_once_it_is_rebuilt() {
             }
         }
         let (nodes, payload) = (Bitmap::from_iter(cluster.list_nodes(0)), cluster.chain[0].1.get_id());
-        let client = RebuildClient::connect(cluster.get_root(NODE)).unwrap();
+        let client = RegenerationClient::connect(cluster.get_root(NODE)).unwrap();
         assert_eq!(client.restore_shards(nodes, payload).unwrap().iter().count(), expected_count);
         let reader = slotsim_store::Reader::open(&cluster.get_directory(NODE), cluster.config.clone(), NODE);
         assert_eq!(reader.read_shard(payload).unwrap().is_some(), expected_count > 0);
@@ -163,7 +165,7 @@ fn read_of_a_shard_that_only_the_replay_has_written_is_no_shortage() {
     let payload = cluster.chain.windows(2).rfind(|pair| pair[1].0.parent_proof.is_some() && pair[1].0.slot <= Slot(60));
     let result = cluster.stores[&node].get_reader().read_shard(payload.unwrap()[0].1.get_id());
     assert!(result.unwrap_err().is_rebuild_pending());
-    cluster.rebuilders[0].check_shards().unwrap();
+    cluster.regenerators[0].check_shards().unwrap();
 }
 
 #[test]
@@ -188,7 +190,7 @@ fn real_damage_changes_no_read_and_is_rebuilt_and_listed_once() {
         assert_eq!(cluster.stores.get_mut(&NODE).unwrap().take_damage().unwrap(), [], "{case}");
         wait_for_rebuild(&cluster);
         assert_eq!(cluster.read_files(NODE), intact.read_files(NODE), "{case}");
-        assert_eq!(cluster.rebuilders[0].take_damaged_nodes(), [NODE], "{case}");
+        assert_eq!(cluster.regenerators[0].take_damaged_nodes(), [NODE], "{case}");
     }
 }
 
@@ -212,7 +214,7 @@ fn damage_to_entries_that_the_running_rebuild_has_written_is_rebuilt_and_listed(
     drop(response_guard);
     wait_for_rebuild(&cluster);
     assert!(cluster.read_files(node) == expected_files, "the rebuild has ended with known damage");
-    assert_eq!(cluster.rebuilders[0].take_damaged_nodes(), [node]);
+    assert_eq!(cluster.regenerators[0].take_damaged_nodes(), [node]);
 }
 
 #[test]
@@ -222,7 +224,7 @@ fn scrub_has_damage_rebuilt_that_no_read_finds() {
     fs::remove_file(cluster.get_directory(NODE).join(SHARD_FILE)).unwrap();
     wait_until("the scrub finds the damage", || {
         assert_eq!(cluster.stores.get_mut(&NODE).unwrap().take_damage().unwrap(), []);
-        cluster.rebuilders[0].take_damaged_nodes() == [NODE]
+        cluster.regenerators[0].take_damaged_nodes() == [NODE]
     });
     wait_for_rebuild(&cluster);
     assert_eq!(cluster.read_files(NODE), expected_files);
@@ -249,7 +251,7 @@ fn damage_is_pending_from_its_detection_until_every_shard_is_rebuilt_also_across
         let response_guard = network.response_lock.lock();
         fs::remove_file(cluster.get_directory(NODE).join(SHARD_FILE)).unwrap();
         let payload = cluster.chain[0].1.get_id();
-        let client = RebuildClient::connect(cluster.get_root(NODE)).unwrap();
+        let client = RegenerationClient::connect(cluster.get_root(NODE)).unwrap();
         assert!(!client.filter_holders(Bitmap::from_iter([NODE]), payload).unwrap().is_empty());
         assert!(backup.has_pending_damage() && !intact_backup.has_pending_damage());
         if has_replay {
@@ -278,13 +280,13 @@ fn injected_damage_is_not_rebuilt_and_does_not_depend_on_real_damage() {
             }
             cluster.stores.remove(&NODE);
             is_damaged.then(|| fs::remove_file(directory.join(CHAIN_FILE)).unwrap());
-            cluster.rebuilders[0].suspend_store(NODE);
+            cluster.regenerators[0].suspend_store(NODE);
             apply_disk_fault(&directory, &cluster.config, NODE, fault, None, cluster.connect_backup(NODE).backup)
                 .unwrap();
             cluster.open_store(NODE);
             assert_ne!(cluster.read_store(NODE), undamaged_contents, "{fault:?}");
             wait_for_rebuild(&cluster);
-            assert!(is_damaged || cluster.rebuilders[0].take_damaged_nodes().is_empty(), "{fault:?}");
+            assert!(is_damaged || cluster.regenerators[0].take_damaged_nodes().is_empty(), "{fault:?}");
             (cluster.read_store(NODE), cluster.read_files(NODE))
         });
         assert_eq!(contents[0], contents[1], "{fault:?}");
@@ -295,7 +297,7 @@ fn injected_damage_is_not_rebuilt_and_does_not_depend_on_real_damage() {
 fn catalog_that_a_restart_reads_from_the_stores_restores_them_exactly() {
     let mut cluster = start_cluster(3000);
     let expected_reads = LOST_NODES.map(|node| cluster.read_store(node));
-    cluster.rebuilders[2].restart_from_stores(cluster.create_hosts(0..7), &LOST_NODES).unwrap();
+    cluster.regenerators[2].restart_from_stores(cluster.create_hosts(0..7), &LOST_NODES).unwrap();
     cluster.lose_host();
     assert_eq!(LOST_NODES.map(|node| cluster.read_store(node)), expected_reads);
 }
@@ -321,7 +323,7 @@ fn retention_keeps_only_the_expired_shards_that_a_lagging_store_needs() {
             });
         }
     }
-    let slots = cluster.rebuilders[2]
+    let slots = cluster.regenerators[2]
         .save_catalog(ProtocolTime::from_nanos(1))
         .unwrap()
         .list_held_slots(&cluster.config, &Bitmap::from_iter(LOST_NODES))
