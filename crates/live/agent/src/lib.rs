@@ -15,6 +15,7 @@ mod log_entries;
 pub mod messages;
 mod moved_stores;
 pub mod part_transfer;
+pub mod probe;
 pub mod rebuild_hosts;
 pub mod requests;
 pub mod tail;

@@ -5,20 +5,21 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::Result;
 use slotsim_agent::audit::{LocalStores, StoreAudit, Stores};
+use slotsim_agent::probe::{ProbeTarget, RetrievalProbe, count_retrievals};
 use slotsim_backend::RealBackend;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::plan::{MAX_SETTLING_SLOTS, MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_node::Genesis;
 use slotsim_results::{
-    DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, Findings, Measurement, Progress, Recorder,
-    RecorderOptions, RunDirectory, Summary, is_disrupted,
+    EngineReport, EventCollector, Findings, Measurement, Progress, Recorder, RecorderOptions, RunDirectory, Summary,
+    is_disrupted,
 };
 use slotsim_scenario::{FaultSchedule, Scenario, SharedFaultSchedule};
 use slotsim_types::{Backend, Config, ProtocolTime, Slot};
 
 use crate::event_feed::EventFeed;
-use crate::probe::RetrievalProbe;
+use crate::probed_run::ProbedRun;
 use crate::remote::ClusterClient;
 use crate::replay::{
     CheckpointKeeper, GatedStores, ReplayGate, fetch_checkpoint, remove_checkpoints, resume_recorder,
@@ -26,8 +27,6 @@ use crate::replay::{
 };
 use crate::shared_plan::SharedPlan;
 
-/// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
-const PROBE_INTERVAL_SLOTS: u64 = 5;
 /// On the wall clock, no retrieval starts this many slots after the final one. That leaves it the 9 slots of its timeout.
 const MAX_PROBE_SETTLING_SLOTS: u64 = MAX_SETTLING_SLOTS - 9;
 
@@ -64,7 +63,7 @@ pub struct StreamingCheck {
     pub gate: Arc<ReplayGate>,
     pub checkpoints: Arc<CheckpointKeeper>,
     audit: StoreAudit,
-    probe: Option<RetrievalProbe>,
+    probe: Option<(RetrievalProbe, Arc<ProbedRun>)>,
     /// The latest result of [`StreamingCheck::find_clock_limit`], with its open slot and its fault schedule.
     clock_limit: Option<(Slot, Arc<FaultSchedule>, ProtocolTime)>,
 }
@@ -190,7 +189,8 @@ impl StreamingCheck {
         self.audit.stores.set_parallel(plan.get_copy().clock != ClockMode::Wall);
         let mut audit = self.audit.clone();
         audit.step_count = Arc::default();
-        self.probe = Some(RetrievalProbe::start(genesis, plan, self.backend.clone(), audit, self.gate.clone()));
+        let run = Arc::new(ProbedRun { genesis, plan, gate: self.gate.clone() });
+        self.probe = Some((RetrievalProbe::start(&self.config, run.clone(), self.backend.clone(), audit), run));
     }
 
     /// Discards the retrievals in progress, which the shutdown of the nodes would make fail.
@@ -213,7 +213,7 @@ impl StreamingCheck {
         self.recorder.add_event_digest(self.events.take_digest())?;
         self.audit.count_step();
         self.sample_retrievals(slot);
-        self.audit.clock_time = self.probe.as_ref().and_then(RetrievalProbe::get_time);
+        self.audit.clock_time = self.probe.as_ref().and_then(|(_, run)| run.get_time());
         self.recorder.advance([&mut self.collector, self.events.get_collector()], slot_end, &mut self.audit)?;
         self.recorder.sync_recording()?;
         self.checkpoints.save_due_checkpoint(&mut self.recorder).map(|()| true)
@@ -221,23 +221,21 @@ impl StreamingCheck {
 
     /// Records the retrievals that ended by the end of `slot`, and requests the next ones.
     fn sample_retrievals(&mut self, slot: Slot) {
-        let Some(probe) = &mut self.probe else { return };
+        let Some((probe, run)) = &mut self.probe else { return };
         let progress = self.recorder.get_progress();
         for (time, result) in probe.take_results(self.config.get_slot_start(slot + 1), progress.saved_slot) {
             self.collector.record_measurement(time, result);
         }
         // The check of a slot takes place during the next one.
-        let request_count = match progress.has_down_node || is_disrupted(&self.faults.load(), slot + 1) {
-            true => DISRUPTED_RETRIEVAL_COUNT,
-            false => slot.0.is_multiple_of(PROBE_INTERVAL_SLOTS).into(),
-        };
+        let request_count =
+            count_retrievals(slot, progress.has_down_node || is_disrupted(&self.faults.load(), slot + 1));
         // On the protocol clock, the nodes' seeded retrievals decide when the run may end.
-        let plan = probe.get_plan();
+        let plan = run.plan.get_copy();
         let (is_wall_clock, final_slot) =
             (plan.clock == ClockMode::Wall, plan.get_final_slot(&self.config, &self.options.scenario));
         // The last retrievals need time to end before the hosts stop, and a pending one must cause no further one.
         let end_slot = final_slot + if progress.have_nodes_caught_up { 0 } else { MAX_SETTLING_SLOTS / 2 };
-        let clock_slot = probe.get_time().map(|time| self.config.get_slot_at(time));
+        let clock_slot = run.get_time().map(|time| self.config.get_slot_at(time));
         if !is_wall_clock || can_start_wall_retrieval(slot, clock_slot, final_slot, end_slot) {
             (0..request_count).for_each(|_| probe.request_retrieval(progress.saved_slot));
         }

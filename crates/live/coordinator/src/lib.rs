@@ -19,7 +19,7 @@ mod injection;
 mod migration;
 mod options;
 mod pending_setup;
-mod probe;
+mod probed_run;
 mod recheck;
 mod recovery;
 mod remote;

@@ -9,17 +9,15 @@ use std::sync::mpsc::{self, Receiver, SendError, Sender, SyncSender};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use slotsim_agent::audit::StoreAudit;
-use slotsim_control::plan::Plan;
-use slotsim_node::Genesis;
-use slotsim_results::{Audit, Measurement, RetrievalResult};
+use slotsim_results::{Audit, DISRUPTED_RETRIEVAL_COUNT, Measurement, RetrievalResult};
 use slotsim_supervisor::GenerationId;
 use slotsim_types::{Backend, Config, NodeId, PayloadId, ProtocolTime, Slot, derive_index};
 
 use self::requests::{MAX_ERROR_BYTES, create_agent, fetch_payload, fetch_run_time, has_queued_retrievals};
-use crate::replay::ReplayGate;
-use crate::shared_plan::SharedPlan;
+use crate::audit::StoreAudit;
 
+/// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
+const PROBE_INTERVAL_SLOTS: u64 = 5;
 /// A retrieval times out after both of these on the run's clock, which is longer than the API's own timeout.
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(11);
 const REQUEST_TIMEOUT_SLOTS: u32 = 9;
@@ -34,13 +32,37 @@ const UNPROMISED_ERRORS: [&str; 3] = ["not_saved", "not_ready", "payload_expired
 /// Those that say that it has not tried to retrieve it: it is at a limit of its API, or its disk has failed and it exits.
 const REFUSAL_ERRORS: [&str; 2] = ["overloaded", "disk_error"];
 
+/// The nodes that a probe requests payloads from.
+pub trait ProbeTarget: Send + Sync {
+    /// Returns the time on the run's clock.
+    fn get_time(&self) -> Option<ProtocolTime>;
+
+    /// Returns whether [`ProbeTarget::get_time`] is a copy of another host's protocol clock, which advances only once a slot.
+    fn has_remote_clock(&self) -> bool;
+
+    fn get_api_address(&self, node: NodeId) -> SocketAddr;
+
+    /// Returns the first slot whose payload the probe may request.
+    fn get_first_slot(&self) -> Slot;
+
+    /// Returns the current generation; `None` during a replay.
+    fn get_open_generation(&self) -> Option<GenerationId>;
+
+    /// Waits for the end of a replay. Returns `None` if the run ends first.
+    fn wait_until_open(&self) -> Option<GenerationId>;
+}
+
+/// Returns the number of retrievals to request after `slot`. `is_disrupted` says whether a fault affects the next slot.
+pub fn count_retrievals(slot: Slot, is_disrupted: bool) -> u64 {
+    if is_disrupted { DISRUPTED_RETRIEVAL_COUNT } else { slot.0.is_multiple_of(PROBE_INTERVAL_SLOTS).into() }
+}
+
 /// Runs retrievals on threads of its own.
 pub struct RetrievalProbe {
     /// A request is the highest saved slot and a number that is unique to it.
     clients: Vec<SyncSender<(Slot, u64)>>,
-    plan: Arc<SharedPlan>,
+    target: Arc<dyn ProbeTarget>,
     request_count: u64,
-    gate: Arc<ReplayGate>,
     receiver: Receiver<Attempt>,
     attempts: Vec<Attempt>,
     config: Arc<Config>,
@@ -52,7 +74,7 @@ pub struct RetrievalProbe {
 
 /// One request to one node.
 struct Attempt {
-    /// The result of [`ReplayGate::get_open_generation`] before the request.
+    /// The result of [`ProbeTarget::get_open_generation`] before the request.
     generation: GenerationId,
     /// The retrieval, followed by the shards at its failure. All have the time of its end.
     measurements: Vec<(ProtocolTime, Measurement)>,
@@ -60,27 +82,26 @@ struct Attempt {
 
 impl RetrievalProbe {
     pub fn start(
-        genesis: Arc<Genesis>,
-        plan: Arc<SharedPlan>,
+        config: &Arc<Config>,
+        target: Arc<dyn ProbeTarget>,
         backend: Arc<dyn Backend>,
         audit: StoreAudit,
-        gate: Arc<ReplayGate>,
     ) -> RetrievalProbe {
         let (result_sender, receiver) = mpsc::channel();
-        let slot_duration = Duration::from_nanos(genesis.config.timing.slot_duration as u64);
+        let slot_duration = Duration::from_nanos(config.timing.slot_duration as u64);
         let timeout = MIN_REQUEST_TIMEOUT.max(REQUEST_TIMEOUT_SLOTS * slot_duration);
         let (agent, running_requests) = (create_agent(), Arc::new(Mutex::new(BTreeMap::new())));
         let start_client = |_| {
             let ((sender, requests), result_sender) = (mpsc::sync_channel(0), result_sender.clone());
-            let (genesis, backend, audit, agent) = (genesis.clone(), backend.clone(), audit.clone(), agent.clone());
-            let mut client = Client { genesis, plan: plan.clone(), backend, audit, agent, timeout };
-            let (gate, running_requests) = (gate.clone(), running_requests.clone());
+            let (config, backend, audit, agent) = (config.clone(), backend.clone(), audit.clone(), agent.clone());
+            let mut client = Client { config, target: target.clone(), backend, audit, agent, timeout };
+            let running_requests = running_requests.clone();
             std::thread::spawn(move || {
                 requests.iter().try_for_each(|(saved_slot, number)| {
                     let attempts = (0..ATTEMPT_COUNT).filter_map(|attempt| {
-                        let node = draw_node(&client.genesis.config, [number, attempt]);
+                        let node = draw_node(&client.config, [number, attempt]);
                         running_requests.lock().insert(number, node);
-                        let generation = gate.wait_until_open()?;
+                        let generation = client.target.wait_until_open()?;
                         Some(Attempt {
                             generation,
                             measurements: client.retrieve_payload(saved_slot, [number, attempt])?,
@@ -95,24 +116,20 @@ impl RetrievalProbe {
         };
         RetrievalProbe {
             clients: (0..CLIENT_COUNT).map(start_client).collect(),
-            plan,
-            request_count: 0,
+            // Each part of a run draws other nodes and slots.
+            request_count: target.get_first_slot().0.saturating_sub(1) << 32,
+            target,
             receiver,
-            gate,
             attempts: Vec::new(),
-            config: genesis.config.clone(),
+            config: config.clone(),
             running_requests,
-            pending_nodes: (0..genesis.config.get_node_count() as u32).map(NodeId).collect(),
+            pending_nodes: (0..config.get_node_count() as u32).map(NodeId).collect(),
         }
     }
 
-    pub fn get_plan(&self) -> Arc<Plan> {
-        self.plan.get_copy()
-    }
-
-    /// Returns the time on the run's clock.
-    pub fn get_time(&self) -> Option<ProtocolTime> {
-        self.plan.get_copy().get_time()
+    /// Returns whether a client has not finished its request.
+    pub fn has_running_requests(&self) -> bool {
+        !self.running_requests.lock().is_empty()
     }
 
     /// Starts the retrieval of a payload at or below `saved_slot`, unless every client is busy.
@@ -145,7 +162,7 @@ impl RetrievalProbe {
     /// failed around an unplanned failure is requested again instead, because the replay has undone that failure.
     pub fn take_results(&mut self, time: ProtocolTime, saved_slot: Slot) -> Vec<(ProtocolTime, Measurement)> {
         self.attempts.extend(self.receiver.try_iter());
-        let (mut results, current_generation) = (Vec::new(), self.gate.get_open_generation());
+        let (mut results, current_generation) = (Vec::new(), self.target.get_open_generation());
         let attempts = Vec::from_iter(self.attempts.extract_if(.., |attempt| attempt.measurements[0].0 < time));
         for Attempt { generation, measurements } in attempts {
             let has_payload = matches!(
@@ -189,8 +206,8 @@ fn send_results(attempts: impl Iterator<Item = Attempt>, sender: &Sender<Attempt
 }
 
 struct Client {
-    genesis: Arc<Genesis>,
-    plan: Arc<SharedPlan>,
+    config: Arc<Config>,
+    target: Arc<dyn ProbeTarget>,
     backend: Arc<dyn Backend>,
     audit: StoreAudit,
     agent: ureq::Agent,
@@ -200,34 +217,26 @@ struct Client {
 impl Client {
     /// Returns `None` if the node that `counters` draw is down, or has no proven block near the drawn slot.
     fn retrieve_payload(&mut self, saved_slot: Slot, counters: [u64; 2]) -> Option<Vec<(ProtocolTime, Measurement)>> {
-        let config = self.genesis.config.clone();
+        let config = self.config.clone();
         let draw_index = |purpose, count: u64| derive_index(config.seed, purpose, &counters, count as usize) as u64;
         let node = draw_node(&config, counters);
-        let window = config.custody_retention_slots.map_or(saved_slot.0, |count| saved_slot.0.min(count / 2)).max(1);
+        let window = config.custody_retention_slots.map_or(saved_slot.0, |count| saved_slot.0.min(count / 2));
+        let window = window.min((saved_slot + 1).0.saturating_sub(self.target.get_first_slot().0)).max(1);
         let after_slot = saved_slot - 1 - draw_index("probe-slot", window);
         let blocks = self.audit.read_chain(node, after_slot, SEARCHED_BLOCK_COUNT)?.blocks;
         let proven = blocks.windows(2).find(|pair| pair[1].parent_proof.is_some() && pair[0].slot <= saved_slot)?;
-        let payload = proven[0].get_payload_id();
-
-        let plan = self.plan.get_copy();
-        let address = plan.list_api_addresses(&self.genesis)[node.as_usize()];
-        self.request_payload(&plan, node, address, payload)
+        self.request_payload(node, proven[0].get_payload_id())
     }
 
-    /// Requests `payload` from `node`, whose API is at `address`. Returns the retrieval, followed by the shards at its failure.
-    fn request_payload(
-        &mut self,
-        plan: &Plan,
-        node: NodeId,
-        address: SocketAddr,
-        payload: PayloadId,
-    ) -> Option<Vec<(ProtocolTime, Measurement)>> {
-        let config = self.genesis.config.clone();
+    /// Requests `payload` from `node`. Returns the retrieval, followed by the shards at its failure.
+    fn request_payload(&mut self, node: NodeId, payload: PayloadId) -> Option<Vec<(ProtocolTime, Measurement)>> {
+        let (config, address) = (self.config.clone(), self.target.get_api_address(node));
         let size_limit = u64::from(config.max_payload_bytes).max(MAX_ERROR_BYTES) + 1;
         let had_queue = has_queued_retrievals(&self.agent, address);
-        let requested_at = self.read_node_time(plan, address)?;
-        let response = fetch_payload(&self.agent, address, payload.slot, size_limit, self.timeout, || plan.get_time());
-        let ended_at = self.read_node_time(plan, address)?;
+        let requested_at = self.read_node_time(address)?;
+        let response =
+            fetch_payload(&self.agent, address, payload.slot, size_limit, self.timeout, || self.target.get_time());
+        let ended_at = self.read_node_time(address)?;
         let result = match response {
             Ok((true, bytes)) if bytes == self.rebuild_payload(payload)? => RetrievalResult::Correct,
             Ok((true, _)) | Err(ureq::Error::BodyExceedsLimit(_)) => RetrievalResult::Wrong,
@@ -254,13 +263,16 @@ impl Client {
 
     /// Returns the run's time at the node with the API at `address`. On several hosts the coordinator's copy of the
     /// protocol clock advances only once a slot, which is too coarse to compare a retrieval with the faults.
-    fn read_node_time(&self, plan: &Plan, address: SocketAddr) -> Option<ProtocolTime> {
-        let is_remote = !plan.hosts.is_empty() && plan.clock_table.is_some();
-        is_remote.then(|| fetch_run_time(&self.agent, address)).flatten().max(plan.get_time())
+    fn read_node_time(&self, address: SocketAddr) -> Option<ProtocolTime> {
+        self.target
+            .has_remote_clock()
+            .then(|| fetch_run_time(&self.agent, address))
+            .flatten()
+            .max(self.target.get_time())
     }
 
     fn rebuild_payload(&mut self, payload: PayloadId) -> Option<Vec<u8>> {
-        let config = &self.genesis.config;
+        let config = &self.config;
         let shards: Vec<_> = (self.audit.get_shard_holders(payload).iter())
             .filter_map(|validator| self.audit.read_shard(validator, payload))
             .filter(|shard| self.backend.verify_shard(shard))
@@ -284,15 +296,43 @@ fn classify_error(error_body: &[u8]) -> Option<RetrievalResult> {
 
 #[cfg(test)]
 mod tests {
-    use slotsim_clock::ClockTable;
+    use slotsim_backend::RealBackend;
 
     use super::requests::tests::serve_responses;
     use super::*;
-    use crate::checking::create_backend;
-    use slotsim_agent::audit::LocalStores;
+    use crate::audit::LocalStores;
     use slotsim_control::layout::Layout;
     use slotsim_control::setup::{create_genesis, parse_scenario};
-    use slotsim_types::{MILLISECOND, MonotonicTime};
+    use slotsim_types::MILLISECOND;
+
+    /// Every node is at this address on another host, and the copy of the clock stays at 12,000 ms.
+    struct RemoteNode(SocketAddr);
+
+    impl ProbeTarget for RemoteNode {
+        fn get_time(&self) -> Option<ProtocolTime> {
+            Some(ProtocolTime::from_nanos(12_000 * MILLISECOND))
+        }
+
+        fn has_remote_clock(&self) -> bool {
+            true
+        }
+
+        fn get_api_address(&self, _node: NodeId) -> SocketAddr {
+            self.0
+        }
+
+        fn get_first_slot(&self) -> Slot {
+            Slot(1)
+        }
+
+        fn get_open_generation(&self) -> Option<GenerationId> {
+            Some(GenerationId::default())
+        }
+
+        fn wait_until_open(&self) -> Option<GenerationId> {
+            self.get_open_generation()
+        }
+    }
 
     /// Requests the payload of slot 1 from node 0, which is on another host and answers with the error `code`. The node's time
     /// is 12,030 ms before the request and 12,700 ms after it. The coordinator's copy of the clock stays at 12,000 ms.
@@ -308,26 +348,17 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let layout = Layout::new(directory.path()).unwrap();
         let scenario = parse_scenario("validators.count = 4\nbuilders.count = 1").unwrap();
-        let genesis = Arc::new(create_genesis(&scenario, Vec::new()).unwrap().0);
+        let genesis = create_genesis(&scenario, Vec::new()).unwrap().0;
         let mut client = Client {
-            backend: create_backend(&genesis).unwrap(),
+            backend: Arc::new(RealBackend::new(genesis.config.clone(), &genesis.public_keys, []).unwrap()),
             audit: StoreAudit::new(&genesis.config, Arc::new(LocalStores::open(&genesis.config, |_| &layout))),
-            plan: SharedPlan::new(layout, Plan::default()),
+            target: Arc::new(RemoteNode(address)),
             agent: create_agent(),
             timeout: Duration::from_secs(600),
-            genesis,
-        };
-        let table = Arc::new(ClockTable::create().unwrap());
-        table.raise_time(ProtocolTime::from_nanos(12_000 * MILLISECOND));
-        let hosts = vec!["127.0.0.1".into(); 2];
-        let plan = Plan {
-            genesis_monotonic_time: Some(MonotonicTime::ZERO),
-            clock_table: Some(table),
-            hosts,
-            ..Plan::default()
+            config: genesis.config,
         };
         let payload = PayloadId { slot: Slot(1), commitment: Default::default(), length: 1 };
-        client.request_payload(&plan, NodeId(0), address, payload)
+        client.request_payload(NodeId(0), payload)
     }
 
     #[test]
@@ -345,13 +376,10 @@ mod tests {
 
     #[test]
     fn retrieval_is_pending_from_its_request_until_its_result_is_taken() {
-        let directory = tempfile::tempdir().unwrap();
-        let plan = SharedPlan::new(Layout::new(directory.path()).unwrap(), Plan::default());
         let ((client, _requests), (result_sender, receiver)) = (mpsc::sync_channel(1), mpsc::channel());
         let mut probe = RetrievalProbe {
             clients: vec![client],
-            gate: ReplayGate::new(plan.clone(), None, Arc::default()),
-            plan,
+            target: Arc::new(RemoteNode(([127, 0, 0, 1], 0).into())),
             request_count: 0,
             receiver,
             attempts: Vec::new(),
