@@ -65,7 +65,7 @@ impl Collection {
         self.pending_parts.push((from, part));
         if config.is_quorum(&self.signers) {
             // An equivocating voter's direct copy overlaps its relay's aggregate, and either may arrive first.
-            self.pending_parts.drain(..).for_each(|(from, part)| self.tally.add_part(from, None, part));
+            self.pending_parts.drain(..).for_each(|(from, part)| self.tally.add_part(from, 0, part));
         }
         config.is_quorum(&self.tally.merged.signers)
     }
@@ -74,6 +74,14 @@ impl Collection {
 /// Validators with an odd index get the second block first.
 fn is_in_second_half(validator: NodeId) -> bool {
     validator.0 % 2 == 1
+}
+
+/// Returns the validators for which [`is_in_second_half`] equals `is_second`.
+fn create_half(validator_count: u32, is_second: bool) -> Bitmap {
+    let word = (u64::MAX / 3) << u32::from(is_second);
+    let mut words = vec![word; validator_count as usize / 64];
+    words.push(word & ((1 << (validator_count % 64)) - 1));
+    Bitmap::from_words(words)
 }
 
 impl Layer for Equivocation {
@@ -224,11 +232,10 @@ fn split_broadcast(
     skipped: Option<&Bitmap>,
 ) {
     for is_second in [is_in_second_half(relay), !is_in_second_half(relay)] {
-        let other_half =
-            context.config.iter_validators().filter(|&validator| is_in_second_half(validator) != is_second);
-        let skipped = other_half.chain(skipped.into_iter().flat_map(Bitmap::iter)).collect();
+        let mut other_half = create_half(context.config.validator_count, !is_second);
+        skipped.into_iter().for_each(|skipped| other_half.union_with(skipped));
         let announcement = blocks[usize::from(is_second)].clone();
-        context.send(relay, Message::Relay { id, announcement, skipped: Some(Arc::new(skipped)) });
+        context.send(relay, Message::Relay { id, announcement, skipped: Some(Arc::new(other_half)) });
     }
 }
 
@@ -236,6 +243,14 @@ fn split_broadcast(
 mod tests {
     use super::*;
     use slotsim_types::{BlockRef, BlsSignature};
+
+    #[test]
+    fn halves_have_exactly_their_validators() {
+        for (validator_count, is_second) in (1..200).flat_map(|count| [(count, false), (count, true)]) {
+            let expected = (0..validator_count).map(NodeId).filter(|&node| is_in_second_half(node) == is_second);
+            assert_eq!(create_half(validator_count, is_second), expected.collect());
+        }
+    }
 
     #[test]
     fn parts_are_merged_only_once_their_signers_are_a_quorum() {

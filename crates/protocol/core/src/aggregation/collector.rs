@@ -27,6 +27,7 @@ impl Collector {
     }
 
     pub fn add_aggregate(&mut self, groups: &Groups, relay: NodeId, aggregate: Arc<Aggregate>) {
+        let Some(group_index) = groups.get_group_index(relay) else { return };
         if self.banned_relays.contains(relay)
             || aggregate.signers.is_empty()
             || !aggregate.signers.is_within(groups.all_validators.len() as u32)
@@ -40,7 +41,7 @@ impl Collector {
             self.tallies.push(Tally::new(statement));
             self.tallies.len() - 1
         });
-        self.tallies[index].add_part(relay, groups.get_group_index(relay), aggregate);
+        self.tallies[index].add_part(relay, group_index, aggregate);
     }
 
     /// Drops the invalid parts before a retry, because they hide the members that it must reach. `recent_signers` are
