@@ -16,7 +16,7 @@ use slotsim_values::units::{
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The version of the scenario format that this program writes. It also reads the earlier ones.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;
 
 /// Declares a table in which every key is optional, with each default beside its field.
 macro_rules! define_table {
@@ -41,7 +41,7 @@ macro_rules! define_table {
 define_table! {
     /// A slotsim scenario. Every key is optional; the defaults are the `standard` run without faults.
     Settings {
-        /// The version of this file's format.
+        /// The version of this file's format. A file keeps the defaults of its version.
         format_version: u32 = FORMAT_VERSION,
         /// Decides every random draw.
         seed: u64 = 1,
@@ -577,13 +577,15 @@ impl Settings {
             && self.protocol.noop_target.is_none()
     }
 
-    /// Returns `network.transport`, or its default. Runs that recorded version 1 had no other transport than `ideal`.
+    /// Returns `default` from `first_version` of the format on, and `earlier_default` before it. A stored scenario has its
+    /// `format_version` and omits the keys that are `None`, so such a key keeps the default with which it was run.
+    pub fn select_default<T>(&self, first_version: u32, default: T, earlier_default: T) -> T {
+        if self.format_version >= first_version { default } else { earlier_default }
+    }
+
+    /// Returns `network.transport`, or its default.
     pub fn get_transport(&self) -> TransportName {
-        self.network.transport.unwrap_or(if self.format_version == 1 {
-            TransportName::Ideal
-        } else {
-            TransportName::Tcp
-        })
+        self.network.transport.unwrap_or(self.select_default(2, TransportName::Tcp, TransportName::Ideal))
     }
 
     /// Returns `network.congestion_control`, or its default.
