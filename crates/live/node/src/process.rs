@@ -13,7 +13,7 @@ use anyhow::{Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_clock::get_monotonic_time;
 use slotsim_journal::HostJournal;
-use slotsim_state::Saveable;
+use slotsim_machine::Incarnation;
 use slotsim_store::Reader;
 use slotsim_types::{Backend, Config, MILLISECOND, Nanos, Node, NodeId, ProtocolTime, Slot, Status};
 use std::net::TcpListener;
@@ -28,21 +28,6 @@ const SYNCED_LOG_COUNT: u32 = 8;
 
 /// An event loop sends what the node has output after handling inputs for this long, even if more are due.
 pub const MAX_BATCH_DURATION: Nanos = MILLISECOND;
-
-/// What the event log needs to know of the node's latest start.
-#[derive(Default, Saveable)]
-pub struct Incarnation {
-    /// Earlier records may be catch-up, which has no time to save.
-    pub start_slot: Slot,
-    /// Whether the log has this start's `Measurement::CaughtUp`.
-    pub is_caught_up: bool,
-}
-
-impl Incarnation {
-    pub fn new(config: &Config, start_time: ProtocolTime) -> Incarnation {
-        Incarnation { start_slot: config.get_slot_at(start_time), is_caught_up: false }
-    }
-}
 
 pub struct Process {
     pub arguments: NodeArguments,

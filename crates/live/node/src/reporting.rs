@@ -88,9 +88,9 @@ impl Process {
 mod tests {
     use super::*;
     use crate::EventLogReader;
-    use crate::process::Incarnation;
     use crate::test_support::{create_arguments, create_process};
     use slotsim_clock::{ClockTable, get_monotonic_time};
+    use slotsim_machine::Incarnation;
     use slotsim_types::{Block, Digest, Record, Slot};
     use std::sync::Arc;
 

@@ -1,7 +1,8 @@
 //! Tells the checker what happened to the store before this start.
 
-use crate::process::{Incarnation, Process};
+use crate::process::Process;
 use anyhow::Result;
+use slotsim_machine::Incarnation;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
 use slotsim_types::ProtocolTime;

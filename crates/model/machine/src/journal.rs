@@ -71,6 +71,11 @@ impl Journal {
         self.flush_targets.iter_mut().for_each(|target| *target -= synced_count);
     }
 
+    /// Iterates over the writes that are not durable yet, oldest first.
+    pub fn iter_unsynced_writes(&self) -> impl Iterator<Item = &Write> {
+        self.unsynced_writes.iter()
+    }
+
     pub fn find_unsynced_commit(&self) -> Option<&ChainSegment> {
         self.unsynced_writes.iter().find_map(|write| match write {
             Write::Commit(segment) => Some(segment),

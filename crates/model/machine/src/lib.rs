@@ -19,6 +19,7 @@ mod event;
 mod journal;
 mod machine;
 mod model;
+mod node_state;
 mod nodes;
 mod retrievals;
 mod step;
@@ -30,5 +31,8 @@ pub use event::{EventClass, EventKind, NO_INPUT, PendingEvent, ScheduledEvent, f
 pub use journal::{Journal, append_commit};
 pub use machine::{Disk, Machine};
 pub use model::Model;
+pub use node_state::{
+    DiskState, EncodedNode, Incarnation, NodeActivity, NodeActivityRef, NodeDigest, NodeState, QueuedEvent, encode_node,
+};
 pub use nodes::{create_node_environment, create_node_factory};
 pub use retrievals::iter_retrieval_events;

@@ -7,7 +7,7 @@ use slotsim_scenario::FaultSchedule;
 use slotsim_state::Saveable;
 use slotsim_types::{
     BlockRef, Config, Input, MAX_HELD_BYTES, MAX_HELD_INPUT_COUNT, Message, Nanos, Node, NodeId, PayloadId,
-    PrefetchStage, ProtocolTime, derive_random, mix_bits,
+    PrefetchStage, ProtocolTime, Slot, derive_random, mix_bits,
 };
 
 /// An odd multiplier, 2^64 divided by the golden ratio, which spreads the counters of nearby start times.
@@ -55,6 +55,8 @@ pub struct Disk<C> {
 pub(crate) struct ColdState {
     /// The part of `clock_offset` that no fault causes.
     pub clock_skew: Nanos,
+    /// The slot of the latest restart; 0 after the first start.
+    pub restart_slot: Slot,
     /// Each message with the order of its event.
     pub fair_queue: FairQueue<(u64, Input)>,
     pub sockets: SocketQueues<Message>,
@@ -104,6 +106,30 @@ impl<C> Machine<C> {
             uplink: Uplink::new(id),
             cold: Box::new(ColdState::new(clock_skew)),
         }
+    }
+
+    /// Returns the machine without the contents of its disk, and those contents.
+    pub fn split_contents(self) -> (Machine<()>, C) {
+        let Disk { journal, contents } = *self.disk;
+        let machine = Machine {
+            process: self.process,
+            busy_until: self.busy_until,
+            min_crash_time: self.min_crash_time,
+            clock_offset: self.clock_offset,
+            disk: Box::new(Disk { journal, contents: () }),
+            id: self.id,
+            incarnation: self.incarnation,
+            is_paused: self.is_paused,
+            is_disk_full: self.is_disk_full,
+            has_failed_write: self.has_failed_write,
+            is_crashed: self.is_crashed,
+            downlink: self.downlink,
+            event_counter: self.event_counter,
+            uplink: self.uplink,
+            fsync_duration: self.fsync_duration,
+            cold: self.cold,
+        };
+        (machine, contents)
     }
 
     /// Gives the machine `process` and the faults that apply at `time`, and returns the event that starts the process then.
@@ -240,7 +266,7 @@ impl<C> Machine<C> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_types::{Blob, Context, Fragment, NodeTime, Slot, Status};
+    use slotsim_types::{Blob, Context, Fragment, NodeTime, Status};
 
     struct IdleNode;
 

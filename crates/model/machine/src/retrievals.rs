@@ -4,13 +4,16 @@ use crate::event::{EventClass, EventKind, ScheduledEvent};
 use crate::model::Model;
 use slotsim_recording::{DISRUPTED_RETRIEVAL_COUNT, is_disrupted};
 use slotsim_scenario::FaultSchedule;
-use slotsim_types::{Config, Nanos, NodeId, Slot, derive_index};
+use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, Slot, derive_index};
 
 /// Without a disruption a run makes about this many requests, but at most one in `MIN_INTERVAL_SLOTS` and at least one
 /// in `MAX_INTERVAL_SLOTS` slots, so that they hardly load the network.
 const REQUESTS_PER_RUN: u64 = 16;
 const MIN_INTERVAL_SLOTS: u64 = 4;
 const MAX_INTERVAL_SLOTS: u64 = 16;
+
+/// A request that has no answer after this many further slots has failed.
+const TIMEOUT_SLOTS: u64 = 8;
 
 /// Iterates over the events that an engine must queue before `slot`. They do not depend on the faults, so it may do so early.
 pub fn iter_retrieval_events(config: &Config, slot: Slot) -> impl Iterator<Item = ScheduledEvent> {
@@ -32,4 +35,8 @@ pub(crate) fn count_retrievals(model: &Model, faults: &FaultSchedule, slot: Slot
         true => DISRUPTED_RETRIEVAL_COUNT,
         false => u64::from(slot.0.is_multiple_of(interval) && slot.0 <= model.slot_count),
     }
+}
+
+pub(crate) fn get_retrieval_expiry(config: &Config, requested_at: ProtocolTime) -> ProtocolTime {
+    config.get_slot_start(config.get_slot_at(requested_at) + TIMEOUT_SLOTS + 1) - 1
 }

@@ -6,11 +6,15 @@ use crate::{
 };
 use bytes::Bytes;
 use indexmap::IndexSet;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxHashMap, FxHasher};
 use std::{
     any::{Any, TypeId},
+    hash::{BuildHasherDefault, Hasher},
     sync::Arc,
 };
+
+/// A shared value of this length is recognized by its address.
+pub(crate) const MIN_LONG_VALUE_BYTES: usize = 1024;
 
 /// A part of a run's state. A manual implementation destructures `self` without `..`, so that it misses no new field.
 pub trait Saveable {
@@ -63,10 +67,27 @@ impl<T: Saveable + Send + Sync + 'static> SharedSaveable for T {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Section(pub(crate) Bytes);
 
+/// Reads only evenly spaced parts of a bulk value, so that saving a reference to one costs nothing like its length.
+#[derive(Default)]
+pub(crate) struct SamplingHasher(FxHasher);
+
+impl Hasher for SamplingHasher {
+    fn write(&mut self, bytes: &[u8]) {
+        const SAMPLE_COUNT: usize = 16;
+        const SAMPLE_BYTES: usize = 256;
+        let parts = bytes.chunks(bytes.len().div_ceil(SAMPLE_COUNT).max(SAMPLE_BYTES));
+        parts.for_each(|part| self.0.write(&part[..part.len().min(SAMPLE_BYTES)]));
+    }
+
+    fn finish(&self) -> u64 {
+        self.0.finish()
+    }
+}
+
 #[derive(Default)]
 pub struct Saver {
     pub(crate) output: Vec<u8>,
-    pub(crate) shared_values: IndexSet<Bytes, FxBuildHasher>,
+    pub(crate) shared_values: IndexSet<Bytes, BuildHasherDefault<SamplingHasher>>,
     /// The index in `shared_values` of each `Arc` allocation, and a clone that prevents the reuse of its address.
     allocations: FxHashMap<usize, (usize, Box<dyn Any + Send>)>,
     /// The index of each of `shared_values` that is long, by its address and length. Its clones need no hash of the contents.
@@ -180,7 +201,6 @@ impl<T: SharedSaveable + ?Sized> Saveable for Arc<T> {
 
 impl Saveable for Bytes {
     fn save_state(&self, saver: &mut Saver) {
-        const MIN_LONG_VALUE_BYTES: usize = 1024;
         let key = (self.len() >= MIN_LONG_VALUE_BYTES).then(|| (self.as_ptr().addr(), self.len()));
         let index = key.and_then(|key| saver.long_values.get(&key).copied()).unwrap_or_else(|| {
             let (index, is_new) = saver.shared_values.insert_full(self.clone());

@@ -37,6 +37,7 @@
 mod chunks;
 mod codec;
 mod collections;
+mod digest;
 mod environment;
 mod error;
 mod primitives;
@@ -44,6 +45,7 @@ mod saved_state;
 
 pub use chunks::ChunkedVec;
 pub use codec::{Loader, Rewriter, Saveable, Saver, Section, SharedSaveable};
+pub use digest::{DigestCache, SaverPosition};
 pub use environment::{Environment, ReuseSharedValues};
 pub use error::{LoadError, LoadResult};
 pub use saved_state::SavedState;

@@ -113,3 +113,21 @@ fn loaded_bytes_share_the_saved_allocation_only_on_request() {
     let loaded = environments.map(|environment| SavedState::new(&bytes).load_root::<Bytes>(&environment).unwrap());
     assert_eq!(loaded.map(|it| (it == bytes, it.as_ptr() == bytes.as_ptr())), [(true, false), (true, true)]);
 }
+
+#[test]
+fn prefix_hashes_differ_from_the_first_differing_value_on() {
+    let cache = slotsim_state::DigestCache::default();
+    let hash_values = |changed_index: Option<usize>| {
+        let mut saver = slotsim_state::Saver::default();
+        let positions = Vec::from_iter((0..3).map(|index| {
+            let mut bytes = vec![index as u8; 100_000];
+            bytes[99_999] ^= u8::from(changed_index == Some(index));
+            saver.save_value(&bytes::Bytes::from(bytes));
+            saver.get_position()
+        }));
+        Vec::from_iter(SavedState::from(saver).hash_prefixes(&positions, &cache))
+    };
+    let (expected, changed) = (hash_values(None), hash_values(Some(1)));
+    assert_eq!(hash_values(None), expected);
+    assert_eq!(Vec::from_iter(expected.iter().zip(&changed).map(|(left, right)| left == right)), [true, false, false]);
+}

@@ -5,6 +5,7 @@
 
 #[cfg(target_arch = "x86_64")]
 use super::hash_lanes::hash_inputs;
+use bytes::Bytes;
 use slotsim_state::Saveable;
 
 pub type Hash = [u8; 32];
@@ -73,9 +74,9 @@ pub fn compute_root_from_path(leaf: Hash, index: usize, path: &[Hash]) -> Hash {
     })
 }
 
-/// A complete tree: the root is node 1, and the children of node `i` are nodes `2i` and `2i + 1`.
+/// A complete tree: the root is node 1, and the children of node `i` are nodes `2i` and `2i + 1`. Saved states share its bytes.
 #[derive(Saveable)]
-pub struct MerkleTree(Vec<Hash>);
+pub struct MerkleTree(Bytes);
 
 impl MerkleTree {
     /// Pads `leaves` with zero hashes to a power of two.
@@ -90,7 +91,11 @@ impl MerkleTree {
                 nodes[index] = hash_children([nodes[2 * index], nodes[2 * index + 1]]);
             }
         }
-        MerkleTree(nodes)
+        MerkleTree(nodes.into_flattened().into())
+    }
+
+    fn get_nodes(&self) -> &[Hash] {
+        self.0.as_chunks().0
     }
 
     pub fn from_contents<'a>(kind: TreeKind, contents: impl Iterator<Item = &'a [u8]>) -> MerkleTree {
@@ -98,13 +103,13 @@ impl MerkleTree {
     }
 
     pub fn get_root(&self) -> &Hash {
-        &self.0[1]
+        &self.get_nodes()[1]
     }
 
     /// Iterates over the siblings on the path of leaf `index`, from the leaves up.
     pub fn iter_path(&self, index: usize) -> impl Iterator<Item = &Hash> {
-        let width = self.0.len() / 2;
-        (0..get_depth(width)).map(move |level| &self.0[((width + index) >> level) ^ 1])
+        let (nodes, width) = (self.get_nodes(), self.get_nodes().len() / 2);
+        (0..get_depth(width)).map(move |level| &nodes[((width + index) >> level) ^ 1])
     }
 }
 

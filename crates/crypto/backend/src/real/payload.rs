@@ -11,7 +11,7 @@ use super::{
     merkle::{self, Hash, MerkleTree, TreeKind},
 };
 use bytes::Bytes;
-use slotsim_state::Saveable;
+use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
     Blob, Config, Digest, EncodedPayload, Fragment, MAX_SNAPSHOT_EXTENSION_FACTOR, NodeId, Payload, PayloadId,
     SNAPSHOT_BYTES, Slot,
@@ -122,9 +122,7 @@ pub fn iter_chunk_contents<'a>(config: &'a Config, payload: &'a Payload) -> impl
 /// A payload and both of its trees. At least one of `shard_prefix` and `chunks` is set.
 ///
 /// Most built payloads belong to a losing bid and never need chunks. A validator needs the chunks and only one shard.
-#[derive(Saveable)]
 pub struct RealPayload {
-    #[saveable(environment)]
     config: Arc<Config>,
     code: Arc<ErasureCode>,
     id: PayloadId,
@@ -134,14 +132,54 @@ pub struct RealPayload {
     chunk_tree: MerkleTree,
     shard_tree: MerkleTree,
     /// The contents of the shards of all N validators.
-    #[saveable(cache)]
     shards: OnceLock<Bytes>,
     /// What `shards` follows from: the payload's bytes, or all of `shards` if the payload is miscoded.
     shard_prefix: Option<Bytes>,
     chunks: OnceLock<Vec<Fragment>>,
     /// The first shard that was requested while `shards` was not set.
-    #[saveable(cache)]
     first_shard: OnceLock<Fragment>,
+}
+
+/// Saves the chunks, so that the encoding does not depend on which parts have been computed.
+impl Saveable for RealPayload {
+    fn save_state(&self, saver: &mut Saver) {
+        let RealPayload {
+            config: _,
+            code,
+            id,
+            content_length,
+            codeword_commitment,
+            chunk_tree,
+            shard_tree,
+            shards: _,
+            shard_prefix,
+            chunks: _,
+            first_shard: _,
+        } = self;
+        saver.save_value(&(code.clone(), *id, *content_length, *codeword_commitment));
+        saver.save_value(chunk_tree);
+        saver.save_value(shard_tree);
+        saver.save_value(&shard_prefix.clone().filter(|_| id.commitment != *codeword_commitment));
+        saver.save_value(&self.get_payload().chunks);
+    }
+
+    fn load_state(loader: &mut Loader) -> LoadResult<RealPayload> {
+        let (code, id, content_length, codeword_commitment) = loader.load_value()?;
+        let (chunk_tree, shard_tree, shard_prefix, chunks): (_, _, _, Vec<Fragment>) = loader.load_value()?;
+        Ok(RealPayload {
+            config: loader.get_environment_value()?,
+            code,
+            id,
+            content_length,
+            codeword_commitment,
+            chunk_tree,
+            shard_tree,
+            shards: OnceLock::new(),
+            shard_prefix,
+            chunks: chunks.into(),
+            first_shard: OnceLock::new(),
+        })
+    }
 }
 
 impl RealPayload {

@@ -4,11 +4,13 @@
 
 use super::connection::SwitchConnection;
 use crate::clock::Clock;
-use crate::process::{Incarnation, Process};
+use crate::process::Process;
 use crate::prover::{Prover, select_thread_count};
 use crate::{Command, NodeError, sys};
 use anyhow::Context;
-use slotsim_machine::{DiskDamage, Engine, EventKind, FaultCalendar, NO_INPUT, PendingEvent, ScheduledEvent, Storage};
+use slotsim_machine::{
+    DiskDamage, Engine, EventKind, FaultCalendar, Incarnation, NO_INPUT, PendingEvent, ScheduledEvent, Storage,
+};
 use slotsim_results::Measurement;
 use slotsim_state::Saveable;
 use slotsim_store::Store;

@@ -83,6 +83,9 @@ impl<E: Engine> Step<'_, E> {
     pub(super) fn start_node(&mut self, is_restart: bool) -> Result<(), E::Error> {
         let machine = &mut *self.machine;
         machine.update_trace_offset();
+        if is_restart {
+            machine.cold.restart_slot = self.model.config.get_slot_at(self.now);
+        }
         let stored_state = is_restart.then(|| Box::new(self.engine.load_state(&machine.disk.contents)));
         self.deliver_input(|_| Input::Start(stored_state))
     }

@@ -3,24 +3,15 @@
 use super::Step;
 use crate::engine::Engine;
 use crate::event::{EventClass, EventKind};
-use crate::retrievals::count_retrievals;
+use crate::retrievals::{count_retrievals, get_retrieval_expiry};
 use slotsim_recording::{Measurement, RetrievalResult};
-use slotsim_types::{
-    Config, Input, Payload, PayloadId, ProtocolTime, Read, ReadResult, RetrievalError, Slot, derive_index,
-};
-
-/// A request that has no answer after this many further slots has failed.
-const TIMEOUT_SLOTS: u64 = 8;
+use slotsim_types::{Input, Payload, PayloadId, ProtocolTime, Read, ReadResult, RetrievalError, Slot, derive_index};
 
 /// A quarter of the requests are for one of this many latest slots, whose payloads nodes may have in memory.
 const RECENT_SLOT_COUNT: u64 = 8;
 
 /// Custody must outlast a retrieval by this many slots, also on nodes that are slightly ahead.
 const RETENTION_MARGIN_SLOTS: u64 = 4;
-
-fn get_expiry(config: &Config, requested_at: ProtocolTime) -> ProtocolTime {
-    config.get_slot_start(config.get_slot_at(requested_at) + TIMEOUT_SLOTS + 1) - 1
-}
 
 impl<E: Engine> Step<'_, E> {
     /// Requests a payload that the node itself reports as proven. A node that has not caught up gets no request.
@@ -39,7 +30,7 @@ impl<E: Engine> Step<'_, E> {
         }
         self.machine.cold.retrievals.push((payload, self.now));
         let order = EventClass::Timeout.get_order(0);
-        self.engine.schedule_event(get_expiry(config, self.now), order, EventKind::RetrievalTimeout);
+        self.engine.schedule_event(get_retrieval_expiry(config, self.now), order, EventKind::RetrievalTimeout);
         self.deliver_input(|_| Input::PayloadRequested(payload))
     }
 
@@ -69,7 +60,7 @@ impl<E: Engine> Step<'_, E> {
         let (config, now) = (&*self.model.config, self.now);
         let time = self.get_record_time();
         self.record_retrievals(time, RetrievalResult::TimedOut, |_, requested_at| {
-            get_expiry(config, requested_at) <= now
+            get_retrieval_expiry(config, requested_at) <= now
         });
     }
 
