@@ -1,4 +1,8 @@
-//! Checksums of JSON state files. The first member of such an object is the CRC-32 of the text that follows it.
+//! Checksums of files. The first member of a JSON object is the CRC-32 of the text that follows it, and a binary file ends
+//! with the CRC-32 of its other bytes.
+
+use std::io;
+use std::path::Path;
 
 const PREFIX: &str = "{ \"checksum\": ";
 const CHECKSUM_TEXT_BYTES: usize = "\"00000000\",".len();
@@ -33,6 +37,23 @@ pub fn parse_number(bytes: &[u8]) -> Option<i64> {
     document.as_i64().or_else(|| document["value"].as_i64().filter(|&value| format_number(value) == text))
 }
 
+/// Returns the contents of a binary file that holds `bytes`.
+pub fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+    // The inversion makes a file of zeros invalid.
+    bytes.extend((!crc32fast::hash(&bytes)).to_le_bytes());
+    bytes
+}
+
+/// Reverses [`append_checksum`].
+pub fn read_checksummed_file(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = std::fs::read(path)?;
+    let checksum = bytes.split_off(bytes.len().saturating_sub(size_of::<u32>()));
+    match checksum == (!crc32fast::hash(&bytes)).to_le_bytes() {
+        true => Ok(bytes),
+        false => Err(io::Error::new(io::ErrorKind::InvalidData, "the file does not match its checksum")),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -45,6 +66,17 @@ mod tests {
             for text in [format_number(value), format!("{value:20}")] {
                 assert_eq!(parse_number(text.as_bytes()), Some(value));
             }
+        }
+    }
+
+    #[test]
+    fn binary_file_is_read_only_if_it_is_intact() {
+        let (file, contents) = (tempfile::NamedTempFile::new().unwrap(), append_checksum(b"data".into()));
+        let read_back =
+            |bytes: &[u8]| std::fs::write(&file, bytes).and_then(|()| read_checksummed_file(file.path())).ok();
+        assert_eq!(read_back(&contents), Some(b"data".into()));
+        for bytes in [&contents[..7], &contents[1..], &[], &[0; 4]] {
+            assert_eq!(read_back(bytes), None, "{bytes:?}");
         }
     }
 

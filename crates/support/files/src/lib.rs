@@ -8,7 +8,9 @@ mod pinned_directory;
 #[cfg(target_os = "linux")]
 mod socket_directory;
 
-pub use checksum::{add_checksum, format_number, has_wrong_checksum, parse_number};
+pub use checksum::{
+    add_checksum, append_checksum, format_number, has_wrong_checksum, parse_number, read_checksummed_file,
+};
 pub use full_disk::{FULL_DISK_TIMEOUT, RetryingWriter, enable_full_disk_wait, is_disk_full, retry_while_full};
 pub use pinned_directory::{LOCK_FILE, PROBE_DIRECTORY_NAME, PinnedDirectory, WORKING_DIRECTORY_NAME};
 use rustix::io::Errno;

@@ -1,0 +1,73 @@
+//! What a worker and the pool send to each other. Every request may be repeated.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::usage::{MachineTimes, ProcessTimes};
+
+/// A random number that a worker process draws at its start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct WorkerId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct AttemptId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Phase {
+    pub name: String,
+    pub duration_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct AttemptStatus {
+    /// In the unit of [`TaskOptions::size`](crate::TaskOptions::size).
+    pub completed_size: u64,
+    /// Those that have begun, in order.
+    pub phases: Vec<Phase>,
+    pub machine_times: MachineTimes,
+    /// Known once the attempt has a result.
+    pub process_times: Option<ProcessTimes>,
+    /// Why the attempt has ended without a result.
+    pub error: Option<String>,
+}
+
+/// The whole state of a worker. The answer lists every attempt that the worker should have.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Poll {
+    pub worker: WorkerId,
+    /// For messages and tables only.
+    pub name: String,
+    /// How many attempts the worker runs at once.
+    pub capacity: usize,
+    pub attempts: Vec<(AttemptId, AttemptStatus)>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Assignment<T> {
+    pub attempt: AttemptId,
+    pub task: T,
+}
+
+/// The bytes of a result from `offset` on.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ResultChunk {
+    pub attempt: AttemptId,
+    pub offset: usize,
+    pub bytes: Vec<u8>,
+    /// The last chunk has it.
+    pub final_status: Option<AttemptStatus>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Request {
+    /// Answered with the encoded tasks' `Option<Vec<Assignment>>`, which is `None` once the pool has closed.
+    Poll(Poll),
+    /// Answered with the `Vec<u8>` of the input that has this name.
+    ReadInput(String),
+    WriteResult(ResultChunk),
+    /// The worker exits, because of `error` if there is one.
+    Leave {
+        worker: WorkerId,
+        name: String,
+        error: Option<String>,
+    },
+}

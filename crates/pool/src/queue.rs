@@ -1,0 +1,392 @@
+//! Decides which worker runs which task. It has no I/O, and the caller supplies the time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::messages::{Assignment, AttemptId, AttemptStatus, Poll, WorkerId};
+
+/// A task that has failed on every worker is given up after this many failures.
+const MAX_FAILURE_COUNT: usize = 5;
+/// A task is given up once it has failed on this many workers that have completed another task since.
+const MAX_HEALTHY_FAILURE_COUNT: usize = 3;
+/// After a failure a worker gets no task for this time, which doubles with each further failure in a row.
+const MIN_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_BACKOFF: Duration = Duration::from_secs(30);
+/// When a task gets its result, another attempt continues if it has this share. The owner can then compare the two.
+const MIN_CONTINUED_SHARE: f64 = 0.9;
+
+#[derive(Clone, Copy, Debug)]
+pub struct QueueOptions {
+    /// The tasks of a worker that has not polled for this time are repeated elsewhere.
+    pub worker_timeout: Duration,
+    /// An attempt without progress for this time has failed, and a worker without a poll is forgotten.
+    pub stall_timeout: Duration,
+    /// No task has failed everywhere before this many workers have polled, or `stall_timeout` has passed.
+    pub expected_worker_count: usize,
+    /// The fixed cost of an attempt, in the unit of [`TaskOptions::size`].
+    pub setup_size: u64,
+    /// It must be random, so that no attempt of an earlier queue has the id of one of this queue.
+    pub first_attempt: AttemptId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TaskId(usize);
+
+#[derive(Clone, Copy, Debug)]
+pub struct TaskOptions {
+    /// The task with the lowest value starts first.
+    pub priority: u64,
+    /// The amount of work, in a unit of the owner's choice.
+    pub size: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// Its result was the task's first.
+    Completed,
+    /// Its task already had a result.
+    Duplicate,
+    Failed,
+    /// Its worker has left or stopped polling.
+    Lost,
+    /// Its result was no longer needed.
+    Cancelled,
+}
+
+#[derive(Clone, Debug)]
+pub struct Attempt {
+    pub task: TaskId,
+    pub worker: WorkerId,
+    pub worker_name: String,
+    pub start_time: Duration,
+    /// When its worker last reported it.
+    pub report_time: Duration,
+    progress_time: Duration,
+    pub status: AttemptStatus,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    AttemptEnded(Attempt, Outcome),
+    /// The task has failed everywhere, and is removed. `error` is that of the attempt that got furthest.
+    TaskFailed {
+        task: TaskId,
+        error: String,
+    },
+    WorkerTimedOut {
+        worker: WorkerId,
+        name: String,
+    },
+}
+
+struct Task<T> {
+    value: T,
+    options: TaskOptions,
+    failures: Vec<Attempt>,
+}
+
+struct Worker {
+    name: String,
+    capacity: usize,
+    poll_time: Duration,
+    is_responsive: bool,
+    /// Its failures since its latest result.
+    failure_count: u32,
+    backoff_end_time: Duration,
+    /// When it delivered its latest result, and the seconds that this took for each unit of size.
+    latest_result: Option<(Duration, f64)>,
+}
+
+pub struct Queue<T> {
+    options: QueueOptions,
+    tasks: Vec<Task<T>>,
+    /// The tasks without a result, by priority.
+    open_tasks: BTreeSet<(u64, TaskId)>,
+    attempts: BTreeMap<AttemptId, Attempt>,
+    next_attempt: AttemptId,
+    workers: BTreeMap<WorkerId, Worker>,
+    joined_worker_count: usize,
+    events: Vec<Event>,
+}
+
+impl<T: Clone> Queue<T> {
+    pub fn new(options: QueueOptions) -> Queue<T> {
+        Queue {
+            options,
+            tasks: Vec::new(),
+            open_tasks: BTreeSet::new(),
+            attempts: BTreeMap::new(),
+            next_attempt: options.first_attempt,
+            workers: BTreeMap::new(),
+            joined_worker_count: 0,
+            events: Vec::new(),
+        }
+    }
+
+    pub fn add_task(&mut self, value: T, options: TaskOptions) -> TaskId {
+        let id = TaskId(self.tasks.len());
+        self.tasks.push(Task { value, options, failures: Vec::new() });
+        self.open_tasks.insert((options.priority, id));
+        id
+    }
+
+    /// Cancels the attempts of `task`, and starts no other.
+    pub fn remove_task(&mut self, task: TaskId) {
+        self.open_tasks.remove(&(self.tasks[task.0].options.priority, task));
+        self.end_attempts(Outcome::Cancelled, |attempt| attempt.task == task);
+    }
+
+    pub fn remove_all_tasks(&mut self) {
+        self.open_tasks.clear();
+        self.end_attempts(Outcome::Cancelled, |_| true);
+    }
+
+    /// Repeats the tasks of a worker that is known to have ended.
+    pub fn remove_worker(&mut self, worker: WorkerId) {
+        self.workers.remove(&worker);
+        self.end_attempts(Outcome::Lost, |attempt| attempt.worker == worker);
+    }
+
+    pub fn get_task(&self, task: TaskId) -> &T {
+        &self.tasks[task.0].value
+    }
+
+    /// Returns `None` for an attempt that has ended.
+    pub fn get_attempt(&self, attempt: AttemptId) -> Option<&Attempt> {
+        self.attempts.get(&attempt)
+    }
+
+    /// Returns the size that the furthest attempts of the tasks without a result have completed.
+    pub fn sum_completed_size(&self) -> u64 {
+        let mut sizes = BTreeMap::<_, u64>::new();
+        for attempt in self.attempts.values().filter(|attempt| self.is_open(attempt.task)) {
+            let size = sizes.entry(attempt.task).or_default();
+            *size = attempt.status.completed_size.max(*size);
+        }
+        sizes.values().sum()
+    }
+
+    /// Returns the capacity of each worker that polls.
+    pub fn list_capacities(&self) -> Vec<usize> {
+        self.workers.values().filter(|worker| worker.is_responsive).map(|worker| worker.capacity).collect()
+    }
+
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Returns every attempt that the worker should have. The next poll thus repairs the loss of an answer.
+    pub fn handle_poll(&mut self, now: Duration, poll: Poll) -> Vec<Assignment<T>> {
+        let Poll { worker: id, name, capacity, attempts } = poll;
+        let worker = self.workers.entry(id).or_insert_with(|| {
+            self.joined_worker_count += 1;
+            let (backoff_end_time, latest_result) = Default::default();
+            Worker {
+                name,
+                capacity,
+                poll_time: now,
+                is_responsive: true,
+                failure_count: 0,
+                backoff_end_time,
+                latest_result,
+            }
+        });
+        let has_returned = !std::mem::replace(&mut worker.is_responsive, true);
+        worker.poll_time = now;
+        for attempt in self.attempts.values_mut().filter(|attempt| has_returned && attempt.worker == id) {
+            attempt.progress_time = now;
+        }
+        for (attempt, status) in attempts {
+            self.update_attempt(now, attempt, status);
+        }
+        self.start_attempts(now);
+        let attempts = self.attempts.iter().filter(|(_, attempt)| attempt.worker == id);
+        attempts.map(|(&attempt, it)| Assignment { attempt, task: self.get_task(it.task).clone() }).collect()
+    }
+
+    /// Ends an attempt whose result has arrived. If `status` has an error, the owner has refused that result.
+    /// Returns `None` if the attempt had already ended.
+    pub fn handle_result(&mut self, now: Duration, id: AttemptId, status: AttemptStatus) -> Option<Outcome> {
+        let task = self.attempts.get(&id)?.task;
+        self.update_attempt(now, id, status);
+        let Some(attempt) = self.attempts.remove(&id) else { return Some(Outcome::Failed) };
+        let TaskOptions { priority, size } = self.tasks[task.0].options;
+        let unit_time = (now - attempt.start_time).as_secs_f64() / (size + self.options.setup_size).max(1) as f64;
+        let worker = self.workers.get_mut(&attempt.worker).expect("an attempt ends with its worker");
+        (worker.failure_count, worker.latest_result) = (0, Some((now, unit_time)));
+        let outcome = if self.open_tasks.remove(&(priority, task)) { Outcome::Completed } else { Outcome::Duplicate };
+        self.events.push(Event::AttemptEnded(attempt, outcome));
+        let min_size = MIN_CONTINUED_SHARE * size as f64;
+        self.end_attempts(Outcome::Cancelled, |it| it.task == task && (it.status.completed_size as f64) < min_size);
+        Some(outcome)
+    }
+
+    /// Applies the timeouts. Call it several times within `worker_timeout`.
+    pub fn handle_time(&mut self, now: Duration) {
+        let QueueOptions { worker_timeout, stall_timeout, .. } = self.options;
+        for (&id, worker) in &mut self.workers {
+            if worker.is_responsive && now - worker.poll_time >= worker_timeout {
+                worker.is_responsive = false;
+                self.events.push(Event::WorkerTimedOut { worker: id, name: worker.name.clone() });
+            }
+        }
+        let silent_workers =
+            self.workers.iter().filter(|(_, it)| !it.is_responsive && now - it.poll_time >= stall_timeout);
+        for id in Vec::from_iter(silent_workers.map(|(&id, _)| id)) {
+            self.remove_worker(id);
+        }
+        let stalled_attempts = self
+            .attempts
+            .iter()
+            .filter(|(_, it)| it.report_time - it.progress_time.min(it.report_time) >= stall_timeout);
+        for (id, status) in Vec::from_iter(stalled_attempts.map(|(&id, attempt)| (id, attempt.status.clone()))) {
+            let phase = status.phases.last().map(|it| format!(" in the phase `{}`", it.name)).unwrap_or_default();
+            let error = Some(format!("no progress for {stall_timeout:?}{phase}"));
+            self.update_attempt(now, id, AttemptStatus { error, ..status });
+        }
+        let failed_tasks =
+            self.open_tasks.iter().map(|&(_, task)| task).filter(|&task| self.has_failed_everywhere(now, task));
+        for task in Vec::from_iter(failed_tasks) {
+            let get_progress = |it: &&Attempt| (it.status.phases.len(), it.status.completed_size);
+            let attempt = self.tasks[task.0].failures.iter().max_by_key(get_progress).expect("the task has failed");
+            let error = format!("{} (on {})", attempt.status.error.as_deref().unwrap_or_default(), attempt.worker_name);
+            self.remove_task(task);
+            self.events.push(Event::TaskFailed { task, error });
+        }
+    }
+
+    fn is_open(&self, task: TaskId) -> bool {
+        self.open_tasks.contains(&(self.tasks[task.0].options.priority, task))
+    }
+
+    fn end_attempts(&mut self, outcome: Outcome, is_selected: impl Fn(&Attempt) -> bool) {
+        let attempts = self.attempts.extract_if(.., |_, attempt| is_selected(attempt));
+        self.events.extend(attempts.map(|(_, attempt)| Event::AttemptEnded(attempt, outcome)));
+    }
+
+    fn update_attempt(&mut self, now: Duration, id: AttemptId, status: AttemptStatus) {
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        if (status.completed_size, status.phases.len()) != (attempt.status.completed_size, attempt.status.phases.len())
+        {
+            attempt.progress_time = now;
+        }
+        (attempt.status, attempt.report_time) = (status, now);
+        if attempt.status.error.is_some() {
+            let attempt = self.attempts.remove(&id).expect("the attempt was just updated");
+            let worker = self.workers.get_mut(&attempt.worker).expect("an attempt ends with its worker");
+            worker.backoff_end_time = now + MAX_BACKOFF.min(MIN_BACKOFF * (1 << worker.failure_count.min(16)));
+            worker.failure_count += 1;
+            self.tasks[attempt.task.0].failures.push(attempt.clone());
+            self.events.push(Event::AttemptEnded(attempt, Outcome::Failed));
+        }
+    }
+
+    fn count_failures(&self, task: TaskId, worker: WorkerId) -> usize {
+        self.tasks[task.0].failures.iter().filter(|attempt| attempt.worker == worker).count()
+    }
+
+    /// The failures of a worker that completes nothing, as with a full disk, say nothing about the task while another worker exists.
+    fn has_failed_everywhere(&self, now: Duration, task: TaskId) -> bool {
+        let failures = &self.tasks[task.0].failures;
+        if failures.len() < MAX_HEALTHY_FAILURE_COUNT || self.attempts.values().any(|attempt| attempt.task == task) {
+            return false;
+        }
+        let is_healthy = |failure: &&Attempt| {
+            let latest_result = self.workers.get(&failure.worker).and_then(|worker| worker.latest_result);
+            latest_result.is_some_and(|(time, _)| time > failure.report_time)
+        };
+        let healthy_workers = BTreeSet::from_iter(failures.iter().filter(is_healthy).map(|failure| failure.worker));
+        let have_all_joined =
+            self.joined_worker_count >= self.options.expected_worker_count || now >= self.options.stall_timeout;
+        healthy_workers.len() >= MAX_HEALTHY_FAILURE_COUNT
+            || (have_all_joined
+                && failures.len() >= MAX_FAILURE_COUNT
+                && !self.workers.is_empty()
+                && self.workers.keys().all(|&worker| self.count_failures(task, worker) >= 2))
+    }
+
+    /// Gives each waiting task to the least loaded worker. Workers that are still idle then duplicate the slowest tasks.
+    fn start_attempts(&mut self, now: Duration) {
+        let mut loads = BTreeMap::from_iter(self.workers.keys().map(|&worker| (worker, 0)));
+        let mut running_tasks = BTreeSet::new();
+        for attempt in self.attempts.values() {
+            loads.entry(attempt.worker).and_modify(|load| *load += 1);
+            running_tasks.extend(self.workers[&attempt.worker].is_responsive.then_some(attempt.task));
+        }
+        let is_available = |worker: &Worker, load: usize| {
+            worker.is_responsive && now >= worker.backoff_end_time && load < worker.capacity
+        };
+        loads.retain(|worker, load| is_available(&self.workers[worker], *load));
+        if loads.is_empty() {
+            return;
+        }
+        let waiting_tasks = self.open_tasks.iter().map(|&(_, task)| task).filter(|task| !running_tasks.contains(task));
+        for task in Vec::from_iter(waiting_tasks) {
+            if let Some(worker) = self.select_worker(task, &loads) {
+                self.start_attempt(now, task, worker);
+                loads.entry(worker).and_modify(|load| *load += 1);
+                loads.retain(|worker, load| is_available(&self.workers[worker], *load));
+            }
+        }
+        let idle_workers = loads.iter().filter(|(_, load)| **load == 0);
+        let mut idle_workers =
+            Vec::from_iter(idle_workers.filter_map(|(&it, _)| Some((self.estimate_unit_time(it)?, it))));
+        idle_workers.sort_by(|left, right| left.0.total_cmp(&right.0));
+        for (unit_time, worker) in idle_workers {
+            match self.find_slowest_task(now, worker, unit_time) {
+                Some(task) => self.start_attempt(now, task, worker),
+                None => break,
+            }
+        }
+    }
+
+    /// A task returns to a worker only after it has failed as often on every other one.
+    fn select_worker(&self, task: TaskId, loads: &BTreeMap<WorkerId, usize>) -> Option<WorkerId> {
+        let responsive_workers = self.workers.iter().filter(|(_, worker)| worker.is_responsive);
+        let min_failure_count = responsive_workers.map(|(&worker, _)| self.count_failures(task, worker)).min()?;
+        let candidates = loads.iter().filter(|(worker, _)| self.count_failures(task, **worker) == min_failure_count);
+        let get_rank = |&(worker, &load): &(&WorkerId, &usize)| {
+            let worker = &self.workers[worker];
+            (worker.failure_count, load, worker.latest_result.map(|(_, unit_time)| Duration::from_secs_f64(unit_time)))
+        };
+        candidates.min_by_key(get_rank).map(|(&worker, _)| worker)
+    }
+
+    /// Returns the seconds for each unit of size on `worker`, or else the median of the other workers.
+    fn estimate_unit_time(&self, worker: WorkerId) -> Option<f64> {
+        self.workers[&worker].latest_result.map(|(_, unit_time)| unit_time).or_else(|| {
+            let mut unit_times = Vec::from_iter(self.workers.values().filter_map(|it| Some(it.latest_result?.1)));
+            unit_times.sort_by(f64::total_cmp);
+            unit_times.get(unit_times.len() / 2).copied()
+        })
+    }
+
+    /// Returns the task that is expected to end last, among those that the idle `worker` is expected to complete earlier.
+    fn find_slowest_task(&self, now: Duration, worker: WorkerId, unit_time: f64) -> Option<TaskId> {
+        let setup_size = self.options.setup_size;
+        let mut remaining_times = BTreeMap::<TaskId, f64>::new();
+        for attempt in self.attempts.values().filter(|attempt| self.workers[&attempt.worker].is_responsive) {
+            let (size, completed_size) = (self.tasks[attempt.task.0].options.size, attempt.status.completed_size);
+            let own_unit_time = (now - attempt.start_time).as_secs_f64() / (setup_size + completed_size + 1) as f64;
+            // The time since the latest progress bounds the estimate for an attempt that hangs just before its end.
+            let remaining_time = f64::max(
+                own_unit_time * size.saturating_sub(completed_size) as f64,
+                (now - attempt.progress_time).as_secs_f64(),
+            );
+            remaining_times.entry(attempt.task).and_modify(|it| *it = it.min(remaining_time)).or_insert(remaining_time);
+        }
+        remaining_times.retain(|&task, remaining_time| {
+            let repetition_time = unit_time * (self.tasks[task.0].options.size + setup_size) as f64;
+            self.is_open(task) && self.count_failures(task, worker) == 0 && *remaining_time > repetition_time
+        });
+        remaining_times.into_iter().max_by(|left, right| left.1.total_cmp(&right.1)).map(|(task, _)| task)
+    }
+
+    fn start_attempt(&mut self, now: Duration, task: TaskId, worker: WorkerId) {
+        let (worker_name, status) = (self.workers[&worker].name.clone(), AttemptStatus::default());
+        let attempt =
+            Attempt { task, worker, worker_name, start_time: now, report_time: now, progress_time: now, status };
+        self.attempts.insert(self.next_attempt, attempt);
+        self.next_attempt.0 = self.next_attempt.0.wrapping_add(1);
+    }
+}

@@ -1,0 +1,182 @@
+//! Serves a [`Queue`] to workers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use borsh::BorshSerialize;
+use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
+use slotsim_channel::{ServiceKey, serve_requests};
+
+use crate::messages::{Assignment, AttemptId, Request, ResultChunk};
+use crate::queue::{Event, Outcome, Queue, QueueOptions, TaskId};
+
+/// The queue's time advances by at most this between two readings, so a suspension of the pool's process is no timeout.
+const MAX_TIME_STEP: Duration = Duration::from_secs(1);
+
+/// What the tasks of a pool mean. The methods run on the threads of the workers' connections.
+pub trait Job: Send + Sync + 'static {
+    type Task: Clone + Send + BorshSerialize;
+    type Output: Send;
+
+    /// Returns data that workers need. A name must always give the same bytes, because workers cache them.
+    fn read_input(&self, name: &str) -> Result<Vec<u8>>;
+
+    /// An error counts as a failure of the attempt, so the task goes to another worker.
+    fn verify_result(&self, task: &Self::Task, bytes: Vec<u8>) -> Result<Self::Output>;
+}
+
+pub enum PoolEvent<O> {
+    /// A task can have several results.
+    Result(TaskId, O),
+    Queue(Event),
+    WorkerLeft {
+        name: String,
+        error: Option<String>,
+    },
+}
+
+struct State<J: Job> {
+    queue: Queue<J::Task>,
+    time: Duration,
+    time_read_at: Instant,
+    /// The chunks so far of the results that are arriving.
+    partial_results: BTreeMap<AttemptId, Vec<u8>>,
+    events: VecDeque<PoolEvent<J::Output>>,
+    is_closed: bool,
+}
+
+impl<J: Job> State<J> {
+    fn read_time(&mut self) -> Duration {
+        let previous = std::mem::replace(&mut self.time_read_at, Instant::now());
+        self.time += (self.time_read_at - previous).min(MAX_TIME_STEP);
+        self.time
+    }
+
+    fn collect_queue_events(&mut self) {
+        self.events.extend(self.queue.take_events().into_iter().map(PoolEvent::Queue));
+    }
+}
+
+struct Shared<J: Job> {
+    job: Arc<J>,
+    state: Mutex<State<J>>,
+    event_added: Condvar,
+}
+
+/// Dropping it tells the workers to exit.
+pub struct Pool<J: Job> {
+    shared: Arc<Shared<J>>,
+}
+
+impl<J: Job> Pool<J> {
+    /// Serves the workers that have `key` until the process ends.
+    pub fn start(listener: TcpListener, key: ServiceKey, options: QueueOptions, job: Arc<J>) -> Pool<J> {
+        let state = State {
+            queue: Queue::new(options),
+            time: Duration::ZERO,
+            time_read_at: Instant::now(),
+            partial_results: BTreeMap::new(),
+            events: VecDeque::new(),
+            is_closed: false,
+        };
+        let shared = Arc::new(Shared { job, state: Mutex::new(state), event_added: Condvar::new() });
+        let pool = Pool { shared: shared.clone() };
+        serve_requests(listener, key, None, move |request| shared.handle_request(request));
+        pool
+    }
+
+    /// No worker is answered while the result exists.
+    pub fn lock_queue(&self) -> MappedMutexGuard<'_, Queue<J::Task>> {
+        MutexGuard::map(self.shared.state.lock(), |state| &mut state.queue)
+    }
+
+    /// Returns the time of the queue, which starts at 0.
+    pub fn read_time(&self) -> Duration {
+        self.shared.state.lock().read_time()
+    }
+
+    /// Applies the queue's timeouts, and waits up to `timeout` for an event. Call it at least once a second.
+    pub fn receive_events(&self, timeout: Duration) -> VecDeque<PoolEvent<J::Output>> {
+        let mut state = self.shared.state.lock();
+        state.collect_queue_events();
+        if state.events.is_empty() {
+            self.shared.event_added.wait_for(&mut state, timeout);
+        }
+        let now = state.read_time();
+        let State { queue, partial_results, .. } = &mut *state;
+        queue.handle_time(now);
+        partial_results.retain(|&attempt, _| queue.get_attempt(attempt).is_some());
+        state.collect_queue_events();
+        std::mem::take(&mut state.events)
+    }
+
+    /// Cancels every task, and tells each worker to exit when it polls.
+    pub fn close(&self) {
+        let mut state = self.shared.state.lock();
+        state.is_closed = true;
+        state.queue.remove_all_tasks();
+    }
+}
+
+impl<J: Job> Drop for Pool<J> {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl<J: Job> Shared<J> {
+    fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
+        match request {
+            Request::Poll(poll) => {
+                let mut state = self.state.lock();
+                let now = state.read_time();
+                let assignments = (!state.is_closed).then(|| state.queue.handle_poll(now, poll));
+                drop(state);
+                let encode_task =
+                    |it: Assignment<J::Task>| Ok(Assignment { attempt: it.attempt, task: borsh::to_vec(&it.task)? });
+                encode_response(
+                    assignments.map(|it| it.into_iter().map(encode_task).collect::<Result<Vec<_>>>()).transpose(),
+                )
+            }
+            Request::ReadInput(name) => encode_response(self.job.read_input(&name)),
+            Request::WriteResult(chunk) => encode_response(self.add_chunk(chunk)),
+            Request::Leave { worker, name, error } => {
+                let mut state = self.state.lock();
+                state.queue.remove_worker(worker);
+                state.events.push_back(PoolEvent::WorkerLeft { name, error });
+                self.event_added.notify_one();
+                encode_response(Ok(()))
+            }
+        }
+    }
+
+    fn add_chunk(&self, ResultChunk { attempt, offset, bytes, final_status }: ResultChunk) -> Result<()> {
+        let mut state = self.state.lock();
+        let Some(task_id) = state.queue.get_attempt(attempt).map(|attempt| attempt.task) else { return Ok(()) };
+        let result = state.partial_results.entry(attempt).or_default();
+        ensure!(offset <= result.len(), "a chunk starts at byte {offset}, but only {} have arrived", result.len());
+        // A request can arrive again after its successor.
+        let known_count = (result.len() - offset).min(bytes.len());
+        result.extend(&bytes[known_count..]);
+        let Some(mut status) = final_status else { return Ok(()) };
+        let (result, task) = (result.clone(), state.queue.get_task(task_id).clone());
+        let output = MutexGuard::unlocked(&mut state, || self.job.verify_result(&task, result));
+        status.error = output.as_ref().err().map(|error| format!("its result is refused: {error:#}"));
+        let now = state.read_time();
+        let outcome = state.queue.handle_result(now, attempt, status);
+        state.collect_queue_events();
+        if let (Some(Outcome::Completed | Outcome::Duplicate), Ok(output)) = (outcome, output) {
+            state.events.push_back(PoolEvent::Result(task_id, output));
+        }
+        self.event_added.notify_one();
+        Ok(())
+    }
+}
+
+/// The job's errors are part of the response, so a worker can tell them from those of the transport.
+fn encode_response(response: Result<impl BorshSerialize>) -> Result<Vec<u8>> {
+    Ok(borsh::to_vec(&response.map_err(|error| format!("{error:#}")))?)
+}
