@@ -23,6 +23,7 @@ struct Fields {
     durable_watermark: AtomicProtocolTime,
     /// The time of the next fault that the host agent must apply.
     barrier: AtomicProtocolTime,
+    save_time: AtomicProtocolTime,
     checker_limit: AtomicProtocolTime,
     durable_bound: AtomicProtocolTime,
     released_time: AtomicProtocolTime,
@@ -143,6 +144,16 @@ impl ClockTable {
     /// Lets the clock run until just before `time`.
     pub fn set_barrier(&self, time: ProtocolTime) {
         self.get_fields().barrier.store(time, SeqCst);
+    }
+
+    /// Returns the time at which the nodes will be saved, or 0. A crash at that time must not stop its node before.
+    pub fn get_save_time(&self) -> ProtocolTime {
+        self.get_fields().save_time.load(SeqCst)
+    }
+
+    /// Call it before a node can reach `time`.
+    pub fn set_save_time(&self, time: ProtocolTime) {
+        self.get_fields().save_time.store(time, SeqCst);
     }
 
     pub fn get_checker_limit(&self) -> ProtocolTime {

@@ -124,7 +124,10 @@ impl Flusher {
             }
             None => {
                 layout.sync_journal()?;
-                add_context(log.write_frames(layout, &record).and_then(|()| log.file.sync_data()), "write and sync")?;
+                add_context(
+                    log.write_frames(layout, &record).and_then(|()| slotsim_files::sync_data(&log.file)),
+                    "write and sync",
+                )?;
                 output.journaled_ends.clear();
                 self.get_journal().into_iter().for_each(|journal| set_journaled_position(journal, end, Ticket(0)));
                 self.record_durable_end(end)?;
@@ -263,6 +266,9 @@ impl LogFile {
         let (path, capacity) = (layout.get_log_path(file_index), get_log_capacity(&layout.config, layout.node));
         let file = open_writable(&path)?;
         let length = file.metadata().add_context("stat", &path)?.len();
+        if !slotsim_files::are_syncs_enabled() {
+            return Ok(LogFile { file, length });
+        }
         write_zeros(&file, length..capacity).add_context("write", &path)?;
         file.sync_data().add_context("sync", &path)?;
         Ok(LogFile { file, length: length.max(capacity) })
@@ -279,7 +285,7 @@ impl LogFile {
     /// Doubles a log that must reach `end_offset`. While finality stalls the log outgrows its capacity, and a journal
     /// commit in every flush could then prolong the stall (journal/decisions/promise-audit.md).
     fn ensure_length(&mut self, end_offset: u64) -> io::Result<()> {
-        if end_offset > self.length {
+        if end_offset > self.length && slotsim_files::are_syncs_enabled() {
             self.length = 2 * end_offset;
             write_zeros(&self.file, end_offset.next_multiple_of(PAGE_BYTES)..self.length)?;
         }

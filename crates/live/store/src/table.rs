@@ -323,7 +323,7 @@ pub(crate) fn sync_table_file(path: &Path) -> Result<()> {
     let sync = || {
         let file = File::options().read(true).write(true).open(path)?;
         let length = file.metadata()?.len();
-        file.sync_data()?;
+        slotsim_files::sync_data(&file)?;
         write_range(&file, &length.to_le_bytes(), 0)
     };
     allow_missing(sync()).add_context("sync", path).map(drop)

@@ -7,6 +7,7 @@ mod full_disk;
 mod pinned_directory;
 #[cfg(target_os = "linux")]
 mod socket_directory;
+mod syncs;
 
 pub use checksum::{
     add_checksum, append_checksum, format_number, has_wrong_checksum, parse_number, read_checksummed_file,
@@ -21,6 +22,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+pub use syncs::{are_syncs_enabled, disable_syncs, sync_data};
 
 /// The permissions of a file that holds no secret, before the umask.
 pub const PUBLIC_MODE: u32 = 0o666;
@@ -45,7 +47,7 @@ pub fn replace_file_with_mode(path: &Path, bytes: &[u8], durability: Durability,
         file.write_all(bytes)?;
         match durability {
             Durability::Synced => {
-                file.sync_data()?;
+                sync_data(&file)?;
                 fs::rename(&temporary_path, path)?;
                 sync_parent_directory(path)
             }
@@ -56,7 +58,7 @@ pub fn replace_file_with_mode(path: &Path, bytes: &[u8], durability: Durability,
 
 /// Makes a file or a directory durable.
 pub fn sync_path(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    if are_syncs_enabled() { File::open(path)?.sync_all() } else { Ok(()) }
 }
 
 /// Makes the creation, replacement or removal of `path` durable.
@@ -67,7 +69,7 @@ pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
 /// Makes `file`, which is open at `path`, durable. The first sync also reports a failed writeback of the past, after which
 /// the disk may work again.
 pub fn sync_or_rewrite(file: &File, path: &Path) -> io::Result<()> {
-    retry_failed_sync(path, || file.sync_data())
+    retry_failed_sync(path, || sync_data(file))
 }
 
 fn retry_failed_sync(path: &Path, mut sync_file: impl FnMut() -> io::Result<()>) -> io::Result<()> {

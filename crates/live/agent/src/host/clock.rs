@@ -40,6 +40,25 @@ impl RemoteHosts for MeshSender {
     }
 }
 
+/// Returns the settings of the `fast` clock on one machine.
+pub fn create_switch_settings(
+    config: &Config,
+    scenario: &Scenario,
+    table: Arc<ClockTable>,
+    on_barrier: Box<dyn Fn() + Send + Sync>,
+) -> Result<SwitchSettings> {
+    Ok(SwitchSettings {
+        window: Arc::new(create_window(config, scenario)),
+        slot_duration: config.timing.slot_duration,
+        is_paced: false,
+        core_count: thread::available_parallelism()?.get(),
+        mapping_capacity: slotsim_switch::get_mapping_capacity(config),
+        host_index: 0,
+        table,
+        on_barrier,
+    })
+}
+
 fn create_window(config: &Config, scenario: &Scenario) -> Window {
     let topology = scenario.get_topology();
     Window::new(iter_nodes(config).map(|node| topology.get_lookahead(node)).collect())
@@ -57,17 +76,11 @@ impl ProtocolClock {
             return Ok(None);
         }
         let table = Arc::new(plan.clock_table_path.as_deref().map_or_else(ClockTable::create, ClockTable::open)?);
-        let window = create_window(config, scenario);
-        let settings = SwitchSettings {
-            window: Arc::new(if cluster.is_some() { window.without_steps() } else { window }),
-            slot_duration: config.timing.slot_duration,
-            is_paced: plan.clock == ClockMode::Paced,
-            core_count: thread::available_parallelism()?.get(),
-            mapping_capacity: slotsim_switch::get_mapping_capacity(config),
-            host_index,
-            table: table.clone(),
-            on_barrier,
-        };
+        let mut settings = create_switch_settings(config, scenario, table.clone(), on_barrier)?;
+        (settings.is_paced, settings.host_index) = (plan.clock == ClockMode::Paced, host_index);
+        if cluster.is_some() {
+            settings.window = Arc::new(create_window(config, scenario).without_steps());
+        }
         let journal = Arc::new(HostJournal::create(config.get_node_count())?);
         let receiver = Arc::new(OnceLock::<Arc<Switch>>::new());
         let start_mesh = |cluster: &ClusterSettings| {

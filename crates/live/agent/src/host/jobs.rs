@@ -2,101 +2,41 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
-use std::io::{self, PipeWriter};
-use std::net::{Shutdown, SocketAddr};
-use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::net::UnixStream;
-use std::os::unix::process::ExitStatusExt;
+use std::net::SocketAddr;
 use std::path::Path;
-use std::process::{ExitStatus, Stdio};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use nix::unistd::Pid;
-use parking_lot::Mutex;
 use rayon::prelude::*;
-use rustix::process::{WaitOptions, waitpid};
 use slotsim_channel::Client;
 use slotsim_checkpoint::{PartEncoder, PartStore};
 use slotsim_clock::{ClockTable, FlushRecordTable};
 use slotsim_control::bundle::Bundle;
 use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::layout::{Durability, Layout, create_directory, retry_step_while_full, write_number};
-use slotsim_control::process::create_child_command;
 use slotsim_control::setup::write_node_files;
 use slotsim_input_log::LoggedInput;
-use slotsim_node::{
-    Command, DecodedGenesis, EventLogError, EventLogWriter, Genesis, LogEntry, LogItem, NodeArguments, NodeTemplate,
-};
+use slotsim_node::{DecodedGenesis, EventLogError, Genesis};
 use slotsim_regeneration::{RegenerationClient, Regenerator};
 use slotsim_replication::SupervisorHandle;
-use slotsim_results::{FailureKind, Measurement};
+use slotsim_results::Measurement;
 use slotsim_scenario::TimedNodeAction;
 use slotsim_store::{DamagePlanFile, DiskFault, StoreError, apply_disk_fault};
 use slotsim_supervisor::{Lineage, LossCause, Party};
-use slotsim_switch::Switch;
 use slotsim_types::{Config, NodeId, ProtocolTime};
 
 use super::clock::ProtocolClock;
 use super::directory::{has_other_run, lock_directory};
+use super::launcher::{NodeLauncher, NodeProcess, excerpt_stderr};
+use super::outage::{Outage, append_measurements, has_data_loss, list_outage_measurements};
 use super::read_barrier::ReadBarrier;
 use super::stores::HostedStores;
 use super::working_directory::WorkingDirectory;
 use crate::checkpoint_failures::CheckpointFailures;
 use crate::rebuild_hosts::{RunHosts, start_regenerator};
 
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-const STDERR_EXCERPT_BYTES: usize = 2000;
-
-/// A node's standard input.
-pub enum CommandChannel {
-    Socket(UnixStream),
-    Switch(Arc<Switch>, NodeId),
-}
-
-impl CommandChannel {
-    pub fn send_command(&mut self, command: &Command) -> io::Result<()> {
-        match self {
-            CommandChannel::Socket(socket) => command.write_to(socket)?,
-            CommandChannel::Switch(switch, node) => switch.send_command(*node, serde_json::to_vec(command)?),
-        }
-        Ok(())
-    }
-
-    pub fn close_input(&self) {
-        match self {
-            // It fails only if the node has exited already.
-            CommandChannel::Socket(socket) => _ = socket.shutdown(Shutdown::Write),
-            CommandChannel::Switch(switch, node) => switch.request_exit(*node),
-        }
-    }
-}
-
-/// The end of a node's process.
-#[derive(Clone, Copy)]
-pub struct Outage {
-    pub time: ProtocolTime,
-    /// What ended it on the wall clock, if no fault did.
-    pub failure: Option<FailureKind>,
-}
-
-/// A node process that has not been reaped.
-pub struct NodeProcess {
-    pub pid: Pid,
-    pub commands: CommandChannel,
-    /// The length of the node's stderr file when this process started.
-    pub stderr_offset: usize,
-}
-
-impl NodeProcess {
-    /// Reaps the process if it has ended.
-    pub fn take_exit_status(&mut self) -> io::Result<Option<ExitStatus>> {
-        let result = waitpid(rustix::process::Pid::from_raw(self.pid.as_raw()), WaitOptions::NOHANG)?;
-        Ok(result.map(|(_, status)| ExitStatus::from_raw(status.as_raw())))
-    }
-}
 
 pub struct JobContext {
     pub layout: Layout,
@@ -125,10 +65,7 @@ pub struct JobContext {
     pub lock: OnceLock<fs::File>,
     /// Set from the admission on, on the protocol clock.
     pub regenerator: OnceLock<Regenerator>,
-    /// Set from the first start of a node on.
-    pub template: Mutex<Option<NodeTemplate>>,
-    /// The standard output that all nodes share.
-    pub ready_pipe: PipeWriter,
+    pub launcher: NodeLauncher,
     /// `None` on the wall clock.
     pub clock: Option<ProtocolClock>,
     /// `None` on the protocol clock, and on one machine.
@@ -233,23 +170,11 @@ impl JobContext {
         time: ProtocolTime,
         measurements: impl IntoIterator<Item = Measurement>,
     ) -> Result<()> {
-        let (path, table) = (self.layout.get_node_arguments(&self.config, node).event_log, &self.table);
-        let mut log = match EventLogWriter::open_with_min_length(&path, table.get_event_log_length(node)) {
-            Err(EventLogError::Missing { .. }) => return Ok(()),
-            result => result?,
-        };
-        for measurement in measurements {
-            log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
-            // A power loss must not keep the damage and erase its cause.
-            if matches!(measurement, Measurement::DiskLost(_)) {
-                log.request_sync();
-            }
+        let path = self.layout.get_node_arguments(&self.config, node).event_log;
+        match append_measurements(&path, self.clock.as_ref().map(|clock| &*clock.table), node, time, measurements) {
+            Err(EventLogError::Missing { .. }) => Ok(()),
+            result => Ok(result?),
         }
-        log.write_frames()?;
-        if self.clock.is_some() {
-            table.set_event_log_length(node, log.get_length());
-        }
-        Ok(())
     }
 
     pub fn spawn_node(&self, node: NodeId, api_address: Option<SocketAddr>, is_replay: bool) -> Result<NodeProcess> {
@@ -257,15 +182,6 @@ impl JobContext {
         let stderr =
             slotsim_files::retry_while_full(|| OpenOptions::new().create(true).append(true).open(&stderr_path))
                 .with_context(|| format!("cannot open {}", stderr_path.display()))?;
-        let stderr_offset = stderr.metadata()?.len() as usize;
-        let (commands, stdin) = match &self.clock {
-            Some(clock) => (CommandChannel::Switch(clock.switch.clone(), node), clock.switch.connect_node(node)?),
-            None => {
-                let (socket, stdin) = UnixStream::pair()?;
-                socket.set_write_timeout(Some(COMMAND_TIMEOUT))?;
-                (CommandChannel::Socket(socket), stdin)
-            }
-        };
         let mut arguments = self.layout.get_node_arguments(&self.config, node);
         arguments.genesis_cache = Some(self.layout.get_genesis_cache_path(self.host_index));
         arguments.input_log = Some(self.input_log.get_path());
@@ -273,27 +189,13 @@ impl JobContext {
         arguments.publication_table = self.clock.is_none().then(|| self.table.get_path());
         arguments.flush_record_table = self.flush_record_table.as_ref().map(|table| table.get_path());
         arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
-        let _guard = slotsim_control::job_control::defer_suspension();
         (arguments.api_address, arguments.is_replay) = (api_address, is_replay);
         let generation = self.stores.get_report(node).map(|report| report.version.generation);
         arguments.generation = generation.map(|generation| (generation.number, generation.id));
-        let pid = self.fork_node(&arguments, [stdin.as_fd(), stderr.as_fd()]);
-        Ok(NodeProcess { pid: pid.with_context(|| format!("cannot start node {node}"))?, commands, stderr_offset })
-    }
-
-    /// Starts a template if there is none, or if something has killed or stopped it.
-    fn fork_node(&self, arguments: &NodeArguments, descriptors: [BorrowedFd; 2]) -> Result<Pid> {
-        let mut current = self.template.lock();
-        let template = match current.take().filter(NodeTemplate::is_running) {
-            Some(template) => template,
-            None => {
-                let mut command = create_child_command("node-template");
-                command.args(&arguments.genesis_cache).arg(self.layout.get_absolute_root());
-                command.stdout(self.ready_pipe.try_clone()?).stderr(Stdio::null());
-                NodeTemplate::start(command)?
-            }
-        };
-        current.insert(template).fork_node(arguments, descriptors)
+        let stderr_offset = stderr.metadata()?.len() as usize;
+        let (pid, commands) =
+            self.launcher.spawn_node(&arguments, self.clock.as_ref().map(|it| &it.switch), &stderr)?;
+        Ok(NodeProcess { pid, commands, stderr_offset })
     }
 
     /// Applies `disk_faults` to a node that is down, and records the outage in its event log.
@@ -305,16 +207,8 @@ impl JobContext {
         disk_faults: &[(DiskFault, TimedNodeAction)],
     ) -> Result<()> {
         let arguments = self.layout.get_node_arguments(&self.config, node);
-        let is_data_lost = disk_faults.iter().any(|&(fault, _)| fault != DiskFault::DropUnsynced);
-        let host = Some(self.host_index as u32);
-        let describe_failure = |kind| Measurement::UnplannedFailure { kind, node: Some(node), host, wall_time_lost: 0 };
-        let measurements = [
-            outage.map(|_| Measurement::NodeDown(node)),
-            is_data_lost.then_some(Measurement::DiskLost(node)),
-            outage.and_then(|outage| outage.failure).map(describe_failure),
-        ];
-        self.log_measurements(node, time, measurements.into_iter().flatten())?;
-        if let Some(report) = self.stores.get_report(node).filter(|_| is_data_lost) {
+        self.log_measurements(node, time, list_outage_measurements(node, self.host_index, outage, disk_faults))?;
+        if let Some(report) = self.stores.get_report(node).filter(|_| has_data_loss(disk_faults)) {
             if let Some(cause) = self.validate_store(node) {
                 ensure!(self.clock.is_none(), StoreError::BrokenSeal { path: arguments.data_directory, node });
                 // The fault makes the store count as lost in any case, so a loss that precedes it needs no generation.
@@ -359,8 +253,7 @@ impl JobContext {
     /// Returns the end of what `node` wrote to its standard error after `stderr_offset`.
     pub fn read_stderr(&self, node: NodeId, stderr_offset: usize) -> String {
         let bytes = fs::read(self.layout.get_stderr_path(&self.config, node)).unwrap_or_default();
-        let offset = bytes.len().saturating_sub(STDERR_EXCERPT_BYTES).max(stderr_offset);
-        self.layout.expand_paths(String::from_utf8_lossy(bytes.get(offset..).unwrap_or_default()).trim())
+        self.layout.expand_paths(&excerpt_stderr(bytes.get(stderr_offset..).unwrap_or_default()))
     }
 }
 

@@ -2,10 +2,12 @@
 
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
+use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::Pid;
+use slotsim_control::layout::get_role_and_index;
 use slotsim_control::plan::Plan;
 use slotsim_node::{
     Command, DISK_FAILURE_EXIT_STATUS, GenerationStart, INVALID_CHECKPOINT_EXIT_STATUS, REPLAY_MISMATCH_EXIT_STATUS,
@@ -17,7 +19,8 @@ use slotsim_supervisor::{BranchPoint, GenerationId};
 use slotsim_switch::Switch;
 use slotsim_types::{Config, MonotonicTime, NodeId, ProtocolTime};
 
-use super::jobs::{CommandChannel, NodeProcess, Outage};
+use super::launcher::{CommandChannel, NodeProcess};
+use super::outage::Outage;
 
 const PANIC_EXIT_STATUS: i32 = 101;
 
@@ -245,6 +248,20 @@ impl HostedNode {
         }
     }
 
+    /// Notes the end of the process for a `cause` that a fault or a stop explains.
+    pub fn record_expected_exit(&mut self, cause: ExitCause, outage: Option<Outage>, has_failed_write: bool) {
+        // After a failed write the node has logged its outage itself, at the modelled time.
+        self.outage = outage.filter(|_| !self.is_outage_recorded && !has_failed_write);
+        if cause == ExitCause::InjectedDiskFull && self.faults.is_disk_full {
+            self.restart_blocker.get_or_insert(RestartBlocker::DiskFull);
+        }
+    }
+
+    /// Returns whether the faults let the node run.
+    pub fn may_start(&self) -> bool {
+        !self.faults.is_crashed && self.restart_blocker.is_none()
+    }
+
     pub fn stop_for_recovery(&mut self) {
         self.is_kill_due |= !self.is_idle();
         self.restart_blocker.get_or_insert(RestartBlocker::Recovery);
@@ -412,6 +429,22 @@ impl ExitCause {
             (Some(code), _) if code == i32::from(INVALID_CHECKPOINT_EXIT_STATUS) => ExitCause::InvalidCheckpoint,
             _ => ExitCause::Error,
         }
+    }
+}
+
+/// Describes an unexpected exit at `time`. `timeout` is set if the process was killed because it did not answer for that long.
+pub fn describe_exit(
+    config: &Config,
+    node: NodeId,
+    time: ProtocolTime,
+    (status, timeout): (ExitStatus, Option<Duration>),
+    stderr: &str,
+) -> String {
+    let ((role, index), slot) = (get_role_and_index(config, node), config.get_slot_at(time));
+    match timeout {
+        Some(timeout) => format!("{role} {index} did not answer for {timeout:?} in slot {slot}, and was killed"),
+        None if stderr.is_empty() => format!("{role} {index} ended unexpectedly in slot {slot} ({status})"),
+        None => format!("{role} {index} ended unexpectedly in slot {slot} ({status}): {stderr}"),
     }
 }
 

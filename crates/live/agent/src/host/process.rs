@@ -31,6 +31,7 @@ use slotsim_types::NodeId;
 use super::agent::{Agent, AgentEvent};
 use super::clock::ProtocolClock;
 use super::jobs::JobContext;
+use super::launcher::NodeLauncher;
 use super::read_barrier::ReadBarrier;
 use super::reporter::Reporter;
 use super::stores::HostedStores;
@@ -213,10 +214,9 @@ impl HostProcess {
         slotsim_preflight::limit_retained_memory();
         forward_signals(event_sender.clone())?;
         let context = JobContext {
-            template: Default::default(),
             config: genesis.config.clone(),
             stores,
-            ready_pipe: forward_ready_lines(event_sender.clone())?,
+            launcher: NodeLauncher::new(layout.get_absolute_root().into(), forward_ready_lines(event_sender.clone())?),
             layout: layout.clone(),
             genesis: genesis.clone(),
             supervisor: supervisor.clone(),

@@ -5,15 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use slotsim_control::host_state::{HostPhase, UnexpectedExit};
-use slotsim_control::layout::get_role_and_index;
 use slotsim_node::CORRUPT_CHAIN_EXIT_STATUS;
 use slotsim_results::FailureKind;
 use slotsim_supervisor::Failure;
 use slotsim_types::{NodeId, ProtocolTime};
 
 use super::{Agent, FailureCount, STARTUP_TIMEOUT};
-use crate::host::jobs::Outage;
-use crate::host::node::{ExitCause, NodeState, RestartBlocker};
+use crate::host::node::{ExitCause, NodeState, RestartBlocker, describe_exit};
+use crate::host::outage::Outage;
 
 /// The run stops when this many starts of a node from its disk have failed, without the node catching up in between.
 const MAX_FAILURE_COUNT: u32 = 5;
@@ -69,26 +68,14 @@ impl Agent {
             }
             let failure = (node.restart_blocker == Some(RestartBlocker::Recovery) && context.clock.is_none())
                 .then_some(FailureKind::HostRestart);
-            // After a failed write the node has logged its outage itself, at the modelled time.
-            let is_recorded = node.is_outage_recorded || report.has_failed_write;
-            node.outage = ((!is_stopping || node.is_kill_due) && !is_recorded).then_some(Outage { time, failure });
-            if cause == ExitCause::InjectedDiskFull && node.faults.is_disk_full {
-                node.restart_blocker.get_or_insert(RestartBlocker::DiskFull);
-            }
+            let outage = (!is_stopping || node.is_kill_due).then_some(Outage { time, failure });
+            node.record_expected_exit(cause, outage, report.has_failed_write);
             return Ok(());
         }
 
-        let ((role, index), slot) = (get_role_and_index(&context.config, id), context.config.get_slot_at(time));
-        let description = match context.read_stderr(id, stderr_offset) {
-            _ if has_timed_out => {
-                format!(
-                    "{role} {index} did not answer for {:?} in slot {slot}, and was killed",
-                    self.plan.failover_timeout
-                )
-            }
-            stderr if stderr.is_empty() => format!("{role} {index} ended unexpectedly in slot {slot} ({status})"),
-            stderr => format!("{role} {index} ended unexpectedly in slot {slot} ({status}): {stderr}"),
-        };
+        let timeout = has_timed_out.then_some(self.plan.failover_timeout);
+        let description =
+            describe_exit(&context.config, id, time, (status, timeout), &context.read_stderr(id, stderr_offset));
         // Only a restart repairs a corrupt chain.
         let has_corrupt_chain = status.code() == Some(CORRUPT_CHAIN_EXIT_STATUS.into());
         let stays_down = context.clock.is_none() && !has_corrupt_chain;

@@ -39,7 +39,8 @@ use slotsim_types::{MILLISECOND, MonotonicTime, Nanos, NodeId, ProtocolTime};
 
 use super::cancellation::CancellationGuard;
 use super::guide::Guide;
-use super::jobs::{JobContext, NodeProcess, find_broken_seal};
+use super::jobs::{JobContext, find_broken_seal};
+use super::launcher::NodeProcess;
 use super::load::LoadMeter;
 use super::node::{ActiveFaults, HostedNode, NodeState, RestartBlocker, RunningNode};
 use super::replay_jobs::Preparation;
@@ -357,6 +358,7 @@ impl Agent {
         let now = self.plan.get_time().unwrap_or(ProtocolTime::ZERO).max(self.start_time);
         for node in self.nodes.values_mut() {
             let (id, context, events) = (node.id, &self.context, &self.event_sender);
+            let may_start = node.may_start() && !self.is_halted;
             match (&mut node.state, self.stop_requested_at) {
                 (NodeState::Running(running), Some(requested_at)) => {
                     running.request_exit(requested_at.elapsed() > STOP_TIMEOUT)
@@ -374,9 +376,7 @@ impl Agent {
                     });
                 }
                 (NodeState::Down, None)
-                    if !node.faults.is_crashed
-                        && node.restart_blocker.is_none()
-                        && !self.is_halted
+                    if may_start
                         && self.failure_counts.get(&id).is_none_or(|it| it.earliest_start <= Instant::now()) =>
                 {
                     let (context, events) = (context.clone(), events.clone());
