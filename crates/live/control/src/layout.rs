@@ -229,6 +229,7 @@ impl Layout {
             api_address: None,
             generation: None,
             is_replay: false,
+            has_temporary_files: false,
             input_log: None,
             secrets: directory.join("secrets.json"),
             data_directory: directory.join("data"),

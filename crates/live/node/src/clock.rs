@@ -49,6 +49,11 @@ impl Clock {
         }
     }
 
+    /// See [`ClockTable::get_save_time`].
+    pub fn is_save_time(&self, time: ProtocolTime) -> bool {
+        matches!(self, Clock::Protocol(table) if time > ProtocolTime::ZERO && table.get_save_time() == time)
+    }
+
     /// Returns the wall time since the clock reached `slot`; `None` if that was too long ago.
     pub fn measure_wall_time_since(&self, config: &Config, slot: Slot) -> Option<Nanos> {
         match self {

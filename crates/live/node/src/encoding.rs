@@ -1,7 +1,12 @@
 //! Separates a message's bulk data from the rest, so that a transport sends and receives it without copying.
 
+use anyhow::{Context, Result};
 use bytes::Bytes;
-use slotsim_types::{Blob, Config, GossipMessage, MAX_PROOF_SYSTEM_COUNT, Message, Proof, RepairMessage};
+use slotsim_machine::{EventKind, PendingEvent, QueuedEvent};
+use slotsim_switch::{Packet, Route};
+use slotsim_types::{
+    Blob, Config, GossipMessage, Input, MAX_PROOF_SYSTEM_COUNT, Message, NodeTime, Proof, RepairMessage,
+};
 
 /// The zeros that bring a proof to its wire size.
 pub struct ProofPadding {
@@ -45,4 +50,25 @@ pub fn get_fragment_data(message: &mut Message) -> Option<&mut Blob> {
         },
         _ => None,
     }
+}
+
+pub fn get_bulk_data(message: &mut Message) -> Option<&mut Blob> {
+    match message {
+        Message::Snapshot(page) => Some(&mut page.data),
+        _ => get_fragment_data(message),
+    }
+}
+
+/// Returns the event of the message in a packet of the switch.
+pub fn decode_arrival(config: &Config, Packet { route, body }: &Packet) -> Result<QueuedEvent> {
+    let Route { from, arrival: time, order, .. } = *route;
+    let mut message: Message =
+        borsh::from_slice(&body.encoding).with_context(|| format!("cannot decode a message of node {from}"))?;
+    if let Some(data) = get_bulk_data(&mut message) {
+        data.0 = body.data.clone();
+    }
+    let kind =
+        EventKind::Arrival { wire_size: message.get_wire_size(config) as u32, priority: message.get_priority(config) };
+    let input = Input::Message { from, received_at: NodeTime::ZERO, message };
+    Ok(QueuedEvent { time, order, event: PendingEvent { input, kind } })
 }

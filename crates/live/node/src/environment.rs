@@ -7,7 +7,7 @@ use slotsim_backend::{FSYNC_DURATION, scale_duration};
 use slotsim_core::Protocol;
 use slotsim_input_log::add_transfer_feed;
 use slotsim_link::{NetworkConditions, Topology};
-use slotsim_machine::Model;
+use slotsim_machine::{Machine, Model};
 use slotsim_scenario::{FaultCommand, FaultSchedule, IntervalCache, LocalFaults, SharedFaultSchedule};
 use slotsim_types::{AtomicProtocolTime, Backend, Nanos, Node, NodeConstructor, NodeId, ProtocolTime};
 use std::path::PathBuf;
@@ -78,6 +78,13 @@ impl Environment {
 
     pub fn create_node(&self) -> Box<dyn Node> {
         (self.node_constructor)(self.node)
+    }
+
+    /// Returns the machine of a node that a crash or a failed write holds down at `time`.
+    pub fn create_stopped_machine(&self, time: ProtocolTime, has_failed_write: bool) -> Machine<()> {
+        let mut machine = Machine::new(self.node, self.clock_skew, ());
+        machine.hold_down(&self.model, &self.schedule, time, has_failed_write);
+        machine
     }
 
     /// Returns the inputs that a saved state refers to.

@@ -74,9 +74,12 @@ pub struct NodeArguments {
     /// The number and the id of the generation that the store records
     #[arg(long, hide = true, value_name = "NUMBER:ID", value_parser = parse_generation)]
     pub generation: Option<RunGeneration>,
-    /// Begin with a replay, and do not open the store before it
+    /// Begin with a replay or the load of a state, and do not open the store before it
     #[arg(long = "replay", hide = true, requires = "clock_table")]
     pub is_replay: bool,
+    /// Nothing reads the node's files after a failure: sync none, and fail at once on a full disk
+    #[arg(long = "temporary-files", hide = true, requires = "clock_table")]
+    pub has_temporary_files: bool,
     /// The node's secret file
     #[arg(long)]
     pub secrets: PathBuf,
@@ -154,6 +157,7 @@ impl NodeArguments {
         options
             .flat_map(|(name, value)| [name.into(), value])
             .chain(self.is_replay.then(|| "--replay".into()))
+            .chain(self.has_temporary_files.then(|| "--temporary-files".into()))
             .collect()
     }
 }

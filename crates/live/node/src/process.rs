@@ -14,7 +14,7 @@ use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_clock::get_monotonic_time;
 use slotsim_journal::HostJournal;
 use slotsim_machine::Incarnation;
-use slotsim_store::Reader;
+use slotsim_store::{ExternalPaths, Reader};
 use slotsim_types::{Backend, Config, MILLISECOND, Nanos, Node, NodeId, ProtocolTime, Slot, Status};
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -163,7 +163,8 @@ impl Process {
             has_rebuilt: false,
             log: EventLogWriter::open_with_min_length(&arguments.event_log, min_log_length)?,
             frozen_slot: Slot::GENESIS,
-            is_log_synced: id.0.is_multiple_of(config.validator_count.div_ceil(SYNCED_LOG_COUNT)),
+            is_log_synced: !arguments.has_temporary_files
+                && id.0.is_multiple_of(config.validator_count.div_ceil(SYNCED_LOG_COUNT)),
             id,
             config,
             backend,
@@ -194,6 +195,11 @@ impl Process {
             Command::SetFaults { commands } => self.environment.apply_fault_commands(&commands)?,
         }
         Ok(())
+    }
+
+    pub fn get_external_store_paths(&self) -> ExternalPaths {
+        let (backup, journal) = (self.backup.clone(), self.journal.clone());
+        ExternalPaths { backup, journal, ..self.arguments.get_external_store_paths() }
     }
 
     pub fn is_replaying(&self) -> bool {

@@ -35,7 +35,9 @@ pub fn run_forked_node(arguments: &NodeArguments, tables: CommonTables) -> Resul
         )),
         None => Clock::Wall,
     };
-    if let Clock::Protocol(_) = clock {
+    if arguments.has_temporary_files {
+        slotsim_files::disable_syncs();
+    } else if let Clock::Protocol(_) = clock {
         slotsim_files::enable_full_disk_wait();
     }
     sys::retain_freed_memory();

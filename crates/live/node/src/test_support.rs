@@ -26,6 +26,7 @@ pub fn create_arguments(directory: &Path, id: u32) -> NodeArguments {
         journal_table: None,
         generation: None,
         is_replay: false,
+        has_temporary_files: false,
         input_log: None,
         id,
         genesis,

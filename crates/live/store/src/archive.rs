@@ -183,6 +183,10 @@ pub(crate) fn sync_archive(layout: &Layout, paths: &[PathBuf]) -> Result<()> {
 
 /// Evicts the clean pages of the archive from the page cache, where they would hide damage on the device.
 pub(crate) fn evict_archive_pages(layout: &Layout) -> Result<()> {
+    // Without syncs the pages are dirty, and this would only start their writeback.
+    if !slotsim_files::are_syncs_enabled() {
+        return Ok(());
+    }
     for path in layout.list_files()? {
         if TableKind::ALL.iter().any(|kind| kind.parse_first_slot(&path.with_extension("")).is_some()) {
             let result = fs::File::open(&path).and_then(|file| slotsim_files::evict_pages(&file, 0, None));

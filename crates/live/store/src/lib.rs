@@ -65,5 +65,5 @@ pub use repair::ShardSync;
 pub use seal::discard_seal;
 pub use staged_logs::StagedLogs;
 pub use state::{HistoryDigest, RunGeneration};
-pub use store::{Damage, Recovered, Store};
+pub use store::{Damage, Recovered, Store, read_disk_state};
 pub use undo::{discard_undo_data, list_checkpoint_times};

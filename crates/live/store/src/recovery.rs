@@ -38,6 +38,20 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
+    /// Returns the recovery of a store without files.
+    pub fn new(layout: &Arc<Layout>) -> Recovery {
+        Recovery {
+            state: State::default(),
+            archive: Archive::new(layout),
+            loss_causes: Vec::new(),
+            lost_shard_slot: None,
+            has_writes: false,
+            has_corrupt_log: false,
+            latest_rotation: 0,
+            checkpoint_file_index: 1,
+        }
+    }
+
     /// Replays the log, then verifies the recent part of the archive.
     pub fn run(layout: &Arc<Layout>) -> Result<Recovery> {
         rewrite_unsynced_files(layout)?;
@@ -65,17 +79,8 @@ impl Recovery {
         let flushed_end = read_flush_position(layout)?;
         // Positions must increase also after a loss, or a later restore of a copy could go unnoticed.
         let latest_rotation = log_end.max(flushed_end).rotation;
-        let (state, archive, loss_causes) = (State::default(), Archive::new(layout), Vec::new());
-        let mut recovery = Recovery {
-            state,
-            archive,
-            loss_causes,
-            lost_shard_slot: None,
-            has_writes: rotations.iter().any(|(_, rotation)| !rotation.writes.is_empty()),
-            has_corrupt_log: false,
-            latest_rotation,
-            checkpoint_file_index: 1,
-        };
+        let has_writes = rotations.iter().any(|(_, rotation)| !rotation.writes.is_empty());
+        let mut recovery = Recovery { has_writes, latest_rotation, ..Recovery::new(layout) };
         recovery.archive.snapshots.recover_custody()?;
         let mut has_lost_data = false;
         for (file_index, rotation) in rotations {

@@ -1,7 +1,9 @@
 //! The writer of a node's disk.
 
+mod disk_state;
 mod replay;
 
+pub use self::disk_state::read_disk_state;
 use self::replay::Replay;
 use crate::{
     archive::{Archive, Finding, sync_archive},

@@ -200,6 +200,11 @@ impl Switch {
         self.state.lock().figures
     }
 
+    /// Returns whether the clock may run.
+    pub fn has_generation(&self) -> bool {
+        self.state.lock().generation.is_some()
+    }
+
     /// Stops the clock, and returns a time that no node of any host has reached or can reach in the current generation.
     pub fn end_generation(&self) -> ProtocolTime {
         let mut state = self.state.lock();

@@ -21,6 +21,7 @@ mod journal;
 mod launcher;
 mod load;
 mod local;
+mod local_cluster;
 mod member;
 mod migration;
 mod moved_nodes;
@@ -40,6 +41,7 @@ mod working_directory;
 
 pub use self::journal::stage_host_journal;
 pub use self::local::run_local_host;
+pub use self::local_cluster::{ClockObserver, GuideMismatch, LocalCluster, LocalClusterOptions};
 pub use self::member::{HostRole, run_cluster_host};
 pub use self::migration::select_latest_proofs;
 pub use self::reporter::{Endpoint, reset_endpoints, write_endpoints};

@@ -282,6 +282,13 @@ impl HostedNode {
         self.restart_blocker = is_blocked.then_some(RestartBlocker::DiskFull);
     }
 
+    /// Notes that the new process gets a state instead of [`Command::Start`].
+    pub fn skip_start_command(&mut self, plan: &Plan) {
+        if let NodeState::Running(running) = &mut self.state {
+            (running.genesis_monotonic_time, self.has_run) = (plan.genesis_monotonic_time, true);
+        }
+    }
+
     pub fn end_hung_process(&mut self) {
         if let NodeState::Running(running @ RunningNode { is_killed: false, .. }) = &mut self.state {
             (running.is_killed, running.has_timed_out) = (true, true);

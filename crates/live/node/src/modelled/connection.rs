@@ -1,7 +1,7 @@
 //! The node's socket to the switch of its host, which is its standard input.
 
 use crate::Command;
-use crate::encoding::{ProofPadding, get_fragment_data};
+use crate::encoding::{ProofPadding, get_bulk_data};
 use crate::recovery::requests::{Replay, Request, Response, decode_values, encode_values};
 use crate::sys::Notifier;
 use anyhow::{Context, Result, bail};
@@ -15,7 +15,7 @@ use slotsim_state::Saveable;
 use slotsim_switch::{
     Body, FrameReader, FrameWriter, FromNode, NodeLocator, NodeReport, Packet, Route, Sharing, ToNode,
 };
-use slotsim_types::{Availability, Blob, Config, GossipMessage, Message};
+use slotsim_types::{Availability, Config, GossipMessage, Message};
 use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
 use std::{iter, mem, sync::Arc, time::Duration};
@@ -136,8 +136,14 @@ impl SwitchConnection {
         self.send_frame(FromNode::Blocked, &[])
     }
 
-    /// Ends a grant. Equal messages share a body, so the socket takes each once.
+    /// Ends a grant.
     pub fn send_report(&mut self, report: NodeReport, messages: impl Iterator<Item = (Route, Message)>) -> Result<()> {
+        let packets = self.encode_packets(messages);
+        self.send_frame(FromNode::Report(report), &packets)
+    }
+
+    /// Equal messages share a body, so the socket takes each once.
+    pub fn encode_packets(&mut self, messages: impl Iterator<Item = (Route, Message)>) -> Vec<Packet> {
         let mut bodies = FxHashMap::default();
         let encode_packet = |(route, mut message): (Route, Message)| {
             let padding = self.proof_padding.find_padding(&message);
@@ -155,8 +161,7 @@ impl SwitchConnection {
             let body = bodies.entry(key).or_insert_with_key(|key| Arc::new(Body::new(key.0.clone(), data, sharing)));
             Packet { route, body: body.clone() }
         };
-        let packets: Vec<_> = messages.map(encode_packet).collect();
-        self.send_frame(FromNode::Report(report), &packets)
+        messages.map(encode_packet).collect()
     }
 
     fn send_frame(&mut self, header: FromNode, packets: &[Packet]) -> Result<()> {
@@ -167,20 +172,4 @@ impl SwitchConnection {
         }
         self.writer.write_frames(&self.socket).context("cannot write to the switch")
     }
-}
-
-fn get_bulk_data(message: &mut Message) -> Option<&mut Blob> {
-    match message {
-        Message::Snapshot(page) => Some(&mut page.data),
-        _ => get_fragment_data(message),
-    }
-}
-
-pub fn decode_message(Packet { route, body }: &Packet) -> Result<Message> {
-    let mut message: Message =
-        borsh::from_slice(&body.encoding).with_context(|| format!("cannot decode a message of node {}", route.from))?;
-    if let Some(data) = get_bulk_data(&mut message) {
-        data.0 = body.data.clone();
-    }
-    Ok(message)
 }

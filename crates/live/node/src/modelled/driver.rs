@@ -1,8 +1,9 @@
 //! Hands the machine its events in order, as far as each grant allows.
 
-use super::connection::{SwitchConnection, SwitchMessage, decode_message};
+use super::connection::{SwitchConnection, SwitchMessage};
 use super::engine::{EngineState, LiveEngine};
 use super::replay::gate_replay_end;
+use crate::encoding::decode_arrival;
 use crate::process::{MAX_BATCH_DURATION, Process};
 use crate::{Command, NodeError};
 use anyhow::{Result, ensure};
@@ -11,7 +12,7 @@ use slotsim_machine::{Engine, EventKind, Machine, Model, PendingEvent, iter_retr
 use slotsim_state::Saveable;
 use slotsim_store::Store;
 use slotsim_switch::{NodeReport, Packet, Route};
-use slotsim_types::{BackgroundResult, Config, Input, NodeTime, ProtocolTime, Slot, StoredState, Timer};
+use slotsim_types::{BackgroundResult, Config, Input, ProtocolTime, Slot, StoredState, Timer};
 use std::sync::Arc;
 
 /// Faults and retrievals are queued this many slots ahead, so that a node with other events needs no grant to load them.
@@ -113,19 +114,19 @@ impl<'a> ModelDriver<'a> {
         Ok(())
     }
 
+    /// Returns whether the node has handled every event before `time`, and no other.
+    pub fn is_at_barrier(&self, time: ProtocolTime) -> bool {
+        self.state.horizon < time && time <= self.get_next_time()
+    }
+
     fn queue_arrival(&mut self, packet: &Packet) -> Result<()> {
         let (Route { from, arrival, order, .. }, horizon) = (packet.route, self.state.horizon);
         ensure!(
             arrival > horizon,
             "a message of node {from} arrives at {arrival} ns, within the earlier horizon {horizon} ns"
         );
-        let (config, message) = (&self.model.config, decode_message(packet)?);
-        let kind = EventKind::Arrival {
-            wire_size: message.get_wire_size(config) as u32,
-            priority: message.get_priority(config),
-        };
-        *self.engine.schedule_event(arrival, order, kind) =
-            Input::Message { from, received_at: NodeTime::ZERO, message };
+        let PendingEvent { input, kind } = decode_arrival(&self.model.config, packet)?.event;
+        *self.engine.schedule_event(arrival, order, kind) = input;
         Ok(())
     }
 
@@ -141,17 +142,19 @@ impl<'a> ModelDriver<'a> {
     }
 
     /// Returns the horizon that the next event needs. The clock stops just before a crash until the agent has killed the
-    /// process, so the node handles its crash at that earlier horizon. No other event lies in between. In a replay no process is killed.
+    /// process, so the node handles its crash at that earlier horizon. No other event lies in between. In a replay no process is killed,
+    /// and a state is saved before the crashes of its instant.
     pub fn get_next_time(&self) -> ProtocolTime {
-        let calendar = &self.engine.calendar;
-        let kill_time = calendar.find_crash_time(self.state.machine.id).filter(|_| !self.engine.process.is_replaying());
+        let LiveEngine { calendar, process, .. } = &self.engine;
+        let is_kill = |&time: &ProtocolTime| !process.is_replaying() && !process.clock.is_save_time(time);
+        let kill_time = calendar.find_crash_time(self.state.machine.id).filter(is_kill);
         let limit = kill_time.unwrap_or(calendar.get_horizon()) - 1;
         // An obsolete timer needs no grant of its own. It stays queued, because an earlier message can make it necessary again.
         let mut events = self.engine.iter_events().skip_while(|(_, event)| self.is_obsolete_timer(event));
         events.next().map_or(limit, |(time, _)| time.min(limit))
     }
 
-    fn handle_next_event(&mut self) -> Result<(), NodeError> {
+    pub fn handle_next_event(&mut self) -> Result<(), NodeError> {
         let (time, order) = self.engine.pop_event().expect("an event is due");
         let completion = get_completion(self.engine.get_event());
         let is_deadline = matches!(completion, Some(Input::Timer(Timer::Deadline(_))));

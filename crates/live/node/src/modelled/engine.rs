@@ -133,6 +133,11 @@ impl<'a> LiveEngine<'a> {
         self.state.events.iter().map(|(key, event)| (key.0, event))
     }
 
+    /// Like [`LiveEngine::iter_events`], with the order of each.
+    pub fn iter_ordered_events(&self) -> impl Iterator<Item = (ProtocolTime, u64, &PendingEvent)> {
+        self.state.events.iter().map(|(key, event)| (key.0, key.1, event))
+    }
+
     /// Makes the earliest event the current one, and returns its time and its order.
     pub fn pop_event(&mut self) -> Option<(ProtocolTime, u64)> {
         let ((time, order, _), event) = self.state.events.pop_first()?;

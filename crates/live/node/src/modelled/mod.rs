@@ -1,5 +1,6 @@
 //! The node on the protocol clock: it runs on the machine model, and only when the switch of its host sends a grant.
 
+mod canonical;
 mod connection;
 mod driver;
 mod engine;
@@ -10,9 +11,11 @@ mod tests;
 use self::connection::{SwitchConnection, SwitchMessage};
 use self::driver::ModelDriver;
 use crate::process::Process;
-use crate::recovery::requests::{Replay, Request, StateOutline};
+use crate::recovery::requests::{Replay, Request, Response, StateOutline};
 use crate::{Command, NodeError, sys};
 use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use slotsim_state::{DigestCache, Saveable, SavedState};
 use slotsim_store::{Recovered, Store};
 use slotsim_switch::NodeReport;
 use std::os::fd::AsFd;
@@ -21,7 +24,7 @@ use std::{io, iter, mem};
 /// The replay that has ended a phase of the process, with the store if that is open; `None` at the end of standard input.
 type NextReplay = Option<(Box<Replay>, Option<Store>)>;
 
-/// Runs the node until standard input ends. Without `opened_store`, it must begin with a replay.
+/// Runs the node until standard input ends. Without `opened_store`, it must begin with a replay or the load of a state.
 pub fn run_node(process: &mut Process, opened_store: Option<(Store, Recovered)>) -> Result<(), NodeError> {
     sys::use_batch_scheduling();
     let socket = io::stdin().as_fd().try_clone_to_owned().context("cannot open standard input")?;
@@ -54,6 +57,14 @@ fn run_from_store(
             SwitchMessage::Request(Request::StartReplay(replay)) => {
                 return Ok(Some((replay, opened_store.map(|it| it.0).or(started_store.map(|it| it.0)))));
             }
+            SwitchMessage::Request(Request::LoadState(load)) => {
+                let (driver, response) = ModelDriver::load_state(process, connection, load)?;
+                if driver.is_stopped() {
+                    return answer_after_stop(driver, Ok(response));
+                }
+                driver.engine.connection.send_response(Ok(response))?;
+                return handle_frames(driver, None);
+            }
             SwitchMessage::Request(request) => connection.refuse_request(&request, "it has not started")?,
         }
     }
@@ -82,8 +93,18 @@ fn handle_frames(mut driver: ModelDriver, mut first_frame: Option<SwitchMessage>
             }
             SwitchMessage::Request(Request::SaveState { time }) => {
                 let state = driver.save_state(time)?;
-                driver.engine.connection.send_response(state.as_ref().map(StateOutline::new).map_err(String::clone))?;
-                saved_values = state.unwrap_or_default().shared_values;
+                saved_values = send_outline(driver.engine.connection, state)?;
+            }
+            SwitchMessage::Request(Request::ExportState(export)) => {
+                let state = driver.export_state(export)?.map(|node| SavedState::new(&node));
+                saved_values = send_outline(driver.engine.connection, state)?;
+            }
+            SwitchMessage::Request(Request::HashState(export)) => {
+                let digest = driver.export_state(export)?.map(|node| node.compute_digest(&DigestCache::default()));
+                driver.engine.connection.send_response(digest)?;
+            }
+            SwitchMessage::Request(request @ Request::LoadState(_)) => {
+                driver.engine.connection.refuse_request(&request, "it has started")?;
             }
             SwitchMessage::Request(Request::TakeValues { indices }) => {
                 let values = mem::take(&mut saved_values);
@@ -100,15 +121,26 @@ fn handle_frames(mut driver: ModelDriver, mut first_frame: Option<SwitchMessage>
             SwitchMessage::Request(Request::FinishReplay { number }) => {
                 let response = driver.finish_replay(number)?;
                 if driver.is_stopped() {
-                    let (process, connection, report) = driver.close_store()?;
-                    connection.send_response(response)?;
-                    return Ok(wait_for_kill(process, connection, report)?);
+                    return answer_after_stop(driver, response);
                 }
                 driver.engine.connection.send_response(response)?;
             }
         }
     }
     Ok(None)
+}
+
+/// Returns the values of `state`, which the agent may request next.
+fn send_outline(connection: &mut SwitchConnection, state: Response<SavedState>) -> Result<Vec<Bytes>> {
+    connection.send_response(state.as_ref().map(StateOutline::new).map_err(String::clone))?;
+    Ok(state.unwrap_or_default().shared_values)
+}
+
+/// Sends `response` once the store of the stopped `driver` is closed, and waits for the kill.
+fn answer_after_stop(driver: ModelDriver, response: Response<impl Saveable>) -> Result<NextReplay, NodeError> {
+    let (process, connection, report) = driver.close_store()?;
+    connection.send_response(response)?;
+    Ok(wait_for_kill(process, connection, report)?)
 }
 
 /// Answers each grant with `report` until the agent kills the process.

@@ -8,9 +8,9 @@ use crate::process::Process;
 use crate::recovery::part::{ReplayOutcome, SavedFiles};
 use crate::recovery::requests::{Replay, Response};
 use crate::replayed_log::ReplayedLog;
-use slotsim_machine::{Engine, Machine};
+use slotsim_machine::Engine;
 use slotsim_state::{LoadResult, SavedState, Saver};
-use slotsim_store::{ExternalPaths, HistoryDigest, Store};
+use slotsim_store::{HistoryDigest, Store};
 use slotsim_types::{ProtocolTime, Status};
 
 impl<'a> ModelDriver<'a> {
@@ -32,11 +32,6 @@ impl<'a> ModelDriver<'a> {
         saver.save_value(state);
         saver.save_value(engine_state);
         Ok(Ok(saver.into()))
-    }
-
-    /// Returns whether the node has handled every event before `time`, and no other.
-    fn is_at_barrier(&self, time: ProtocolTime) -> bool {
-        self.state.horizon < time && time <= self.get_next_time()
     }
 
     /// Loads the checkpoint of `replay`, and answers that request.
@@ -69,11 +64,7 @@ impl<'a> ModelDriver<'a> {
         let mut store = match open_store {
             Some(mut store) => store.rewind(checkpoint).map(|()| store)?,
             None => {
-                let external_paths = ExternalPaths {
-                    backup: process.backup.clone(),
-                    journal: process.journal.clone(),
-                    ..arguments.get_external_store_paths()
-                };
+                let external_paths = process.get_external_store_paths();
                 Store::open_for_replay(&arguments.data_directory, config, process.id, external_paths, checkpoint)?
             }
         };
@@ -126,12 +117,7 @@ impl<'a> ModelDriver<'a> {
             process.publish_log_length();
         }
         self.has_unpublished_state = true;
-        let machine = &self.state.machine;
-        let outcome = match machine.process {
-            Some(_) => ReplayOutcome::Running,
-            None if machine.has_failed_write() => ReplayOutcome::FailedWrite,
-            None => ReplayOutcome::Crashed,
-        };
+        let outcome = ReplayOutcome::new(&self.state.machine);
         // The agent applies a crash at the end time without another grant, so the node handles it now.
         self.run_until(self.state.horizon, &[])?;
         Ok(Ok(outcome))
@@ -167,13 +153,7 @@ fn load_state(
     let mut loader = saved.create_loader(&inputs);
     let (files, outcome): (SavedFiles, ReplayOutcome) = loader.load_value()?;
     if outcome != ReplayOutcome::Running {
-        let mut machine = Machine::new(process.id, environment.get_clock_skew(), ());
-        machine.hold_down(
-            &environment.get_model(),
-            &environment.get_schedule(),
-            time - 1,
-            outcome == ReplayOutcome::FailedWrite,
-        );
+        let machine = environment.create_stopped_machine(time - 1, outcome == ReplayOutcome::FailedWrite);
         return Ok((files, (DriverState::new(config, machine, time), EngineState::new(time))));
     }
     process.incarnation = loader.load_value()?;

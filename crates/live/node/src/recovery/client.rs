@@ -17,8 +17,15 @@ use std::sync::mpsc::Receiver;
 ///
 /// Equal large values pass a socket once, and share an allocation in the result.
 pub fn save_running_nodes(switch: &Switch, nodes: &[NodeId], time: ProtocolTime) -> Result<BTreeMap<NodeId, NodePart>> {
+    let states = fetch_saved_states(switch, send_requests(switch, nodes, &Request::SaveState { time }))?;
+    let create_part = |(node, state)| Ok((node, NodePart { state, packets: list_packets(switch, node, time)? }));
+    states.into_iter().map(create_part).collect()
+}
+
+/// Returns the states whose [`StateOutline`]s answer `requests`.
+pub(super) fn fetch_saved_states(switch: &Switch, requests: Vec<OpenRequest>) -> Result<Vec<(NodeId, SavedState)>> {
     let (mut requested_hashes, mut outlines, mut value_requests) = (HashSet::new(), Vec::new(), Vec::new());
-    for request in send_requests(switch, nodes, &Request::SaveState { time }) {
+    for request in requests {
         let outline: StateOutline = request.wait_for_response()?;
         let select_new_value = |(index, value): (usize, &OutlinedValue)| match *value {
             OutlinedValue::Hash(hash) if requested_hashes.insert(hash) => Some((index, hash)),
@@ -33,16 +40,16 @@ pub fn save_running_nodes(switch: &Switch, nodes: &[NodeId], time: ProtocolTime)
     for (hashes, request) in value_requests {
         values.extend(hashes.into_iter().zip(request.wait_for_values()?));
     }
-    let create_part = |(node, StateOutline { root, shared_values })| {
+    let create_state = |(node, StateOutline { root, shared_values })| {
         let resolve_value = |value| match value {
             OutlinedValue::Contents(contents) => Some(contents),
             OutlinedValue::Hash(hash) => values.get(&hash).cloned(),
         };
         let shared_values = shared_values.into_iter().map(resolve_value).collect::<Option<_>>();
         let state = SavedState { root, shared_values: shared_values.context("a node has discarded its saved state")? };
-        Ok((node, NodePart { state, packets: list_packets(switch, node, time)? }))
+        Ok((node, state))
     };
-    outlines.into_iter().map(create_part).collect()
+    outlines.into_iter().map(create_state).collect()
 }
 
 /// Like [`save_running_nodes`] for a node without a process. `has_failed_write` says whether a `disk-full` fault holds it down.
@@ -66,7 +73,7 @@ pub fn save_stopped_node(
     Ok(NodePart { state, packets: list_packets(switch, node, time)? })
 }
 
-fn list_packets(switch: &Switch, node: NodeId, time: ProtocolTime) -> Result<Vec<Packet>> {
+pub(super) fn list_packets(switch: &Switch, node: NodeId, time: ProtocolTime) -> Result<Vec<Packet>> {
     switch.list_packets_in_flight(node, time).with_context(|| format!("the clock is not at a barrier at {time} ns"))
 }
 
@@ -102,13 +109,13 @@ fn send_requests(switch: &Switch, nodes: &[NodeId], request: &Request) -> Vec<Op
     nodes.iter().map(|&node| OpenRequest::send(switch, node, request)).collect()
 }
 
-struct OpenRequest {
-    node: NodeId,
+pub(super) struct OpenRequest {
+    pub node: NodeId,
     response: Receiver<Vec<Bytes>>,
 }
 
 impl OpenRequest {
-    fn send(switch: &Switch, node: NodeId, request: &Request) -> OpenRequest {
+    pub fn send(switch: &Switch, node: NodeId, request: &Request) -> OpenRequest {
         OpenRequest { node, response: switch.send_request(node, encode_values(request)) }
     }
 
@@ -116,7 +123,7 @@ impl OpenRequest {
         self.response.recv().map_err(|_| anyhow!("the process of node {} has ended", self.node))
     }
 
-    fn wait_for_response<T: Saveable>(&self) -> Result<T> {
+    pub fn wait_for_response<T: Saveable>(&self) -> Result<T> {
         let response: Response<T> = decode_values(self.wait_for_values()?)?;
         response.map_err(|cause| anyhow!("node {} refused a request: {cause}", self.node))
     }

@@ -2,6 +2,7 @@
 
 use crate::event_log::LogSuffix;
 use crate::{EventLogError, LogEntry};
+use slotsim_machine::Machine;
 use slotsim_state::{Environment, LoadResult, Saveable, SavedState};
 use slotsim_store::StoreCheckpoint;
 use slotsim_switch::Packet;
@@ -30,6 +31,16 @@ pub enum ReplayOutcome {
     Crashed,
     /// The node stays down until its `disk-full` fault ends, even if a crash ends earlier.
     FailedWrite,
+}
+
+impl ReplayOutcome {
+    pub(crate) fn new(machine: &Machine<()>) -> ReplayOutcome {
+        match machine.process {
+            Some(_) => ReplayOutcome::Running,
+            None if machine.has_failed_write() => ReplayOutcome::FailedWrite,
+            None => ReplayOutcome::Crashed,
+        }
+    }
 }
 
 /// The state that a node has also while it is down.

@@ -1,10 +1,12 @@
 //! The requests that an agent sends through the switch, and a node's responses.
 
-use super::part::NodePart;
+use super::part::{NodePart, ReplayOutcome};
+use super::value_file::ValueLocation;
 use bytes::Bytes;
 use slotsim_state::{Environment, LoadResult, ReuseSharedValues, Saveable, SavedState};
 use slotsim_store::RunGeneration;
-use slotsim_types::{Digest, ProtocolTime};
+use slotsim_switch::Packet;
+use slotsim_types::{Digest, ProtocolTime, Slot};
 
 /// A shorter value is sent without asking whether the host has it.
 const MIN_HASHED_VALUE_BYTES: usize = 1024;
@@ -27,7 +29,37 @@ pub struct Replay {
 }
 
 #[derive(Saveable)]
+pub(crate) struct StateLoad {
+    pub slot: Slot,
+    /// That of a [`super::value_file::ValueFile`].
+    pub path: String,
+    /// The result of [`encode_values`] for an [`slotsim_machine::EncodedNode`].
+    pub values: Vec<ValueLocation>,
+}
+
+#[derive(Saveable)]
+pub(crate) struct LoadedNode {
+    /// That of the state, before the faults of its instant.
+    pub outcome: ReplayOutcome,
+    /// The messages in flight to the node.
+    pub packets: Vec<Packet>,
+}
+
+#[derive(Saveable)]
+pub(crate) struct StateExport {
+    pub slot: Slot,
+    /// The messages in flight to the node.
+    pub packets: Vec<Packet>,
+}
+
+#[derive(Saveable)]
 pub(crate) enum Request {
+    /// The response is a [`LoadedNode`].
+    LoadState(StateLoad),
+    /// The response is a [`slotsim_machine::NodeDigest`].
+    HashState(StateExport),
+    /// The response is the [`StateOutline`] of an [`slotsim_machine::EncodedNode`].
+    ExportState(StateExport),
     /// The response is a [`StateOutline`].
     SaveState {
         time: ProtocolTime,

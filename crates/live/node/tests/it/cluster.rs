@@ -114,6 +114,7 @@ impl Cluster {
             api_address: None,
             generation: None,
             is_replay: false,
+            has_temporary_files: false,
             input_log: None,
             secrets,
             data_directory,
