@@ -65,6 +65,7 @@ impl StatusTracker {
 
     fn set_progress(&mut self, name: &str, completed_size: u64) {
         self.status.completed_size = completed_size;
+        self.status.progress_count += 1;
         if self.status.phases.last().is_none_or(|phase| phase.name != name) {
             self.status = self.read_status();
             self.status.phases.push(Phase { name: name.into(), duration_ms: 0 });
@@ -103,7 +104,7 @@ impl AttemptContext {
         self.capacity
     }
 
-    /// An attempt that reports no change for the pool's `stall_timeout` has failed.
+    /// An attempt that does not call this for the pool's `stall_timeout` has failed.
     pub fn report_progress(&self, phase: &str, completed_size: u64) {
         self.worker.lock().1.set_progress(phase, completed_size);
         self.send_update(&Update::Progress { phase: phase.into(), completed_size });

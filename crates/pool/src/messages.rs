@@ -21,6 +21,8 @@ pub struct Phase {
 pub struct AttemptStatus {
     /// In the unit of [`TaskOptions::size`](crate::TaskOptions::size).
     pub completed_size: u64,
+    /// How often the attempt has reported progress.
+    pub progress_count: u64,
     /// Those that have begun, in order.
     pub phases: Vec<Phase>,
     pub machine_times: MachineTimes,

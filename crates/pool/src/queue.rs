@@ -38,6 +38,8 @@ pub struct TaskOptions {
     pub priority: u64,
     /// The amount of work, in a unit of the owner's choice.
     pub size: u64,
+    /// The task goes to this worker only as it would after a failure there.
+    pub avoided_worker: Option<WorkerId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,6 +149,11 @@ impl<T: Clone> Queue<T> {
         self.end_attempts(Outcome::Lost, |attempt| attempt.worker == worker);
     }
 
+    pub fn remove_all_workers(&mut self) {
+        self.workers.clear();
+        self.end_attempts(Outcome::Lost, |_| true);
+    }
+
     pub fn get_task(&self, task: TaskId) -> &T {
         &self.tasks[task.0].value
     }
@@ -210,7 +217,7 @@ impl<T: Clone> Queue<T> {
         let task = self.attempts.get(&id)?.task;
         self.update_attempt(now, id, status);
         let Some(attempt) = self.attempts.remove(&id) else { return Some(Outcome::Failed) };
-        let TaskOptions { priority, size } = self.tasks[task.0].options;
+        let TaskOptions { priority, size, .. } = self.tasks[task.0].options;
         let unit_time = (now - attempt.start_time).as_secs_f64() / (size + self.options.setup_size).max(1) as f64;
         let worker = self.workers.get_mut(&attempt.worker).expect("an attempt ends with its worker");
         (worker.failure_count, worker.latest_result) = (0, Some((now, unit_time)));
@@ -266,8 +273,7 @@ impl<T: Clone> Queue<T> {
 
     fn update_attempt(&mut self, now: Duration, id: AttemptId, status: AttemptStatus) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
-        if (status.completed_size, status.phases.len()) != (attempt.status.completed_size, attempt.status.phases.len())
-        {
+        if status.progress_count != attempt.status.progress_count {
             attempt.progress_time = now;
         }
         (attempt.status, attempt.report_time) = (status, now);
@@ -282,7 +288,8 @@ impl<T: Clone> Queue<T> {
     }
 
     fn count_failures(&self, task: TaskId, worker: WorkerId) -> usize {
-        self.tasks[task.0].failures.iter().filter(|attempt| attempt.worker == worker).count()
+        let Task { failures, options, .. } = &self.tasks[task.0];
+        failures.iter().map(|attempt| attempt.worker).chain(options.avoided_worker).filter(|&it| it == worker).count()
     }
 
     /// The failures of a worker that completes nothing, as with a full disk, say nothing about the task while another worker exists.

@@ -10,8 +10,8 @@ use borsh::BorshSerialize;
 use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
 use slotsim_channel::{ServiceKey, serve_requests};
 
-use crate::messages::{Assignment, AttemptId, Request, ResultChunk};
-use crate::queue::{Event, Outcome, Queue, QueueOptions, TaskId};
+use crate::messages::{Assignment, AttemptId, Request, ResultChunk, WorkerId};
+use crate::queue::{Attempt, Event, Outcome, Queue, QueueOptions, TaskId};
 
 /// The queue's time advances by at most this between two readings, so a suspension of the pool's process is no timeout.
 const MAX_TIME_STEP: Duration = Duration::from_secs(1);
@@ -30,7 +30,11 @@ pub trait Job: Send + Sync + 'static {
 
 pub enum PoolEvent<O> {
     /// A task can have several results.
-    Result(TaskId, O),
+    Result {
+        task: TaskId,
+        worker: WorkerId,
+        output: O,
+    },
     Queue(Event),
     WorkerLeft {
         name: String,
@@ -155,7 +159,7 @@ impl<J: Job> Shared<J> {
 
     fn add_chunk(&self, ResultChunk { attempt, offset, bytes, final_status }: ResultChunk) -> Result<()> {
         let mut state = self.state.lock();
-        let Some(task_id) = state.queue.get_attempt(attempt).map(|attempt| attempt.task) else { return Ok(()) };
+        let Some(&Attempt { task: task_id, worker, .. }) = state.queue.get_attempt(attempt) else { return Ok(()) };
         let result = state.partial_results.entry(attempt).or_default();
         ensure!(offset <= result.len(), "a chunk starts at byte {offset}, but only {} have arrived", result.len());
         // A request can arrive again after its successor.
@@ -169,7 +173,7 @@ impl<J: Job> Shared<J> {
         let outcome = state.queue.handle_result(now, attempt, status);
         state.collect_queue_events();
         if let (Some(Outcome::Completed | Outcome::Duplicate), Ok(output)) = (outcome, output) {
-            state.events.push_back(PoolEvent::Result(task_id, output));
+            state.events.push_back(PoolEvent::Result { task: task_id, worker, output });
         }
         self.event_added.notify_one();
         Ok(())

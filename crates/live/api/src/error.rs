@@ -37,6 +37,7 @@ pub(crate) enum ErrorCode {
     PayloadUnavailable,
     PayloadTimeout,
     Overloaded,
+    SequentialRunRequired,
 }
 
 impl ErrorCode {
@@ -52,6 +53,7 @@ impl ErrorCode {
             EmptySlot | NoopSlot | PayloadExpired => StatusCode::GONE,
             BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            SequentialRunRequired => StatusCode::NOT_IMPLEMENTED,
             RateLimited => StatusCode::TOO_MANY_REQUESTS,
             NotReady | DiskError | PayloadUnavailable | PayloadTimeout | Overloaded => StatusCode::SERVICE_UNAVAILABLE,
         }

@@ -100,6 +100,8 @@ pub struct ApiOptions {
     pub is_generation_current: Box<dyn Fn() -> bool + Send + Sync>,
     /// Makes the node call [`ApiHandle::answer_lookups`] soon, also while the run's clock waits.
     pub wake_node: Box<dyn Fn() + Send + Sync>,
+    /// True for [`start_record_server`](crate::start_record_server), and false for a node.
+    pub has_only_records: bool,
 }
 
 /// Totals since the start of the process. The node increments the public ones.
@@ -322,6 +324,10 @@ impl ApiHandle {
     /// Drops the cached payloads that no client has requested since the previous call, and returns whether there were any.
     pub fn evict_unused_payloads(&self) -> bool {
         self.shared.payloads.evict_unused()
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.shared.connection_count.load(Ordering::Relaxed)
     }
 
     pub fn get_counters(&self) -> &Counters {

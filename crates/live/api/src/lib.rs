@@ -20,6 +20,7 @@ mod origin;
 mod payload_cache;
 mod payloads;
 mod proofs;
+mod record_server;
 mod records;
 mod request_queue;
 mod response_times;
@@ -39,6 +40,7 @@ mod transactions;
 mod transfer_pool;
 
 pub use handle::{ApiHandle, ApiOptions, BarrierKind, Counters, GenerationStart};
+pub use record_server::{RecordServerOptions, start_record_server};
 pub use server::start_server;
 pub use submissions::MAX_BATCH_SIZE;
 pub use transfer_pool::{MAX_PENDING_TRANSFERS, MAX_POOLED_TRANSFERS};

@@ -44,6 +44,8 @@ pub(crate) struct GenesisBody {
     custody_count: usize,
     /// A payload expires once a slot more than this many above it is saved. Null if none expires.
     custody_retention_slots: Option<u64>,
+    /// True for the coordinator of a run in segments, which serves no payloads, transfers or accounts.
+    has_only_records: bool,
     /// `bls`: an uncompressed G2 point of 192 bytes for each validator. `ed25519`: 32 bytes for each validator, then
     /// for each builder.
     #[schema(value_type = Object)]
@@ -201,6 +203,7 @@ pub(crate) async fn get_genesis(State(shared): State<Arc<Shared>>) -> impl IntoR
             data_shard_count: config.get_data_shard_count(),
             custody_count: config.get_custody_count(),
             custody_retention_slots: config.custody_retention_slots,
+            has_only_records: shared.options.has_only_records,
             public_keys: (shared.options.get_public_keys)(),
         };
         Bytes::from(serde_json::to_vec(&body).expect("the body is valid JSON"))

@@ -267,6 +267,7 @@ mod tests {
             get_latest_generation: Box::new(|| 0),
             get_published_slot: Box::new(|| Slot(u64::MAX)),
             wake_node: Box::new(|| {}),
+            has_only_records: false,
         };
         let shared =
             Arc::new(Shared::new(options, tokio::sync::mpsc::unbounded_channel().0, tokio::sync::mpsc::channel(1).0));

@@ -10,13 +10,14 @@ use crate::{
 };
 use axum::{
     Router,
+    extract::Request,
     http::{Method, Uri, header},
-    middleware::from_fn_with_state,
+    middleware::{from_fn_with_state, map_request},
     routing::get,
 };
 use bytes::Bytes;
 use serde_json::Value;
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 use utoipa::{
     OpenApi,
     openapi::{self, Content, Ref, ResponseBuilder},
@@ -31,6 +32,16 @@ use utoipa_axum::{
 struct Description;
 
 pub(crate) fn create_router(shared: Arc<Shared>) -> Router {
+    let mut node_routes = OpenApiRouter::new()
+        .routes(routes!(payloads::get_payload))
+        .routes(routes!(transactions::submit_transfer))
+        .routes(routes!(transactions::get_transfer))
+        .routes(routes!(transactions::get_account));
+    if shared.options.has_only_records {
+        let message = "downloads, transfers and accounts need a sequential run; this one was started with --segments";
+        let error = ApiError::new(ErrorCode::SequentialRunRequired, message);
+        node_routes = node_routes.route_layer(map_request(move |_: Request| ready(Err::<Request, _>(error.clone()))));
+    }
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(records::list_records))
         // The layer applies only to the route above it.
@@ -40,13 +51,10 @@ pub(crate) fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(records::get_latest_record))
         .routes(routes!(records::get_record))
         .routes(routes!(events::stream_records).layer(from_fn_with_state(Throttle::default(), throttle_request)))
-        .routes(routes!(payloads::get_payload))
         .routes(routes!(proofs::get_genesis))
         .routes(routes!(proofs::get_proof))
         .routes(routes!(proofs::get_certificate))
-        .routes(routes!(transactions::submit_transfer))
-        .routes(routes!(transactions::get_transfer))
-        .routes(routes!(transactions::get_account))
+        .merge(node_routes)
         .routes(routes!(metrics::get_metrics))
         .split_for_parts();
     add_common_responses(&mut description);

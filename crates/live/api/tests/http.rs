@@ -99,6 +99,7 @@ impl TestNode {
             get_latest_generation: Box::new(|| 0),
             get_published_slot: Box::new(|| Slot(u64::MAX)),
             wake_node: Box::new(|| {}),
+            has_only_records: false,
         };
         edit_options(&mut options);
         let api = start_server(listener, options).unwrap();

@@ -52,6 +52,7 @@ use slotsim_results::RunDirectory;
 use slotsim_types::Backend;
 
 use crate::checking::create_backend;
+pub use crate::checking::create_recorder_options;
 pub use crate::disk_timeouts::start_read_timer;
 pub use crate::injection::send_fault_change;
 pub use crate::options::{
@@ -59,6 +60,7 @@ pub use crate::options::{
     RunOptions, StartError,
 };
 pub use crate::recheck::check;
+pub use crate::remote::{Launcher, remove_program_copy};
 pub use crate::resume::resume;
 pub use crate::run::PreparedRun;
 pub use crate::supervision::ExitTimer;

@@ -47,7 +47,7 @@ pub enum Notification {
 /// The cause for which the nodes were not started, such as an invalid option or a host's failed preflight.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct StartError(pub(crate) String);
+pub struct StartError(pub String);
 
 impl From<anyhow::Error> for StartError {
     fn from(error: anyhow::Error) -> StartError {
@@ -71,7 +71,7 @@ pub enum LaunchMethod {
 }
 
 impl LaunchMethod {
-    pub(crate) fn get_command(&self) -> &str {
+    pub fn get_command(&self) -> &str {
         if let LaunchMethod::Command(command) = self { command } else { "ssh" }
     }
 }
@@ -100,7 +100,7 @@ pub struct Deployment {
 }
 
 impl Deployment {
-    pub(crate) fn create_plan(&self) -> Plan {
+    pub fn create_plan(&self) -> Plan {
         Plan {
             clock: self.clock,
             schedule: self.schedule,
@@ -132,7 +132,7 @@ pub struct DeploymentChanges {
 }
 
 impl DeploymentChanges {
-    pub(crate) fn update_plan(&self, plan: &mut Plan) {
+    pub fn update_plan(&self, plan: &mut Plan) {
         // The plan of an earlier version may have no timeout.
         let select_timeout = |change: Option<_>, stored: Duration, default| {
             change.unwrap_or(if stored.is_zero() { default } else { stored })

@@ -139,6 +139,7 @@ impl Process {
                 move || table.as_ref().map_or(0, |table| table.get_latest_generation())
             }),
             wake_node: Box::new(move || lookup_notifier.set_readable()),
+            has_only_records: false,
         };
         let min_log_length = match clock {
             Clock::Protocol(table) if !arguments.is_replay => table.get_event_log_length(id),

@@ -37,6 +37,11 @@ impl SlotWork {
         }
     }
 
+    /// Returns the number of cores on which a slot spends as long in its serial part as in the rest.
+    pub fn estimate_useful_core_count(&self) -> f64 {
+        self.core_time / self.serial_time
+    }
+
     pub fn estimate_time_ratio(&self, core_count: f64) -> f64 {
         let processor_factor = if slotsim_pairing::is_ifma_used() { IFMA_TIME_FACTOR } else { 1.0 };
         processor_factor * (self.core_time / core_count + self.serial_time)

@@ -127,7 +127,7 @@ pub struct Preflight {
     pub requirements: Vec<Requirement>,
     /// The mean proving time divided by the slot length. More cores do not shorten it.
     #[serde(skip)]
-    slot_work: SlotWork,
+    pub slot_work: SlotWork,
     #[serde(skip)]
     are_files_in_memory: bool,
 }

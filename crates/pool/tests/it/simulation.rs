@@ -28,7 +28,12 @@ struct Process {
 impl Process {
     fn get_status(&self) -> AttemptStatus {
         let completed_size = (self.work as u64).saturating_sub(SETUP_SIZE).min(TASK_SIZE);
-        AttemptStatus { completed_size, error: self.error.clone(), ..Default::default() }
+        AttemptStatus {
+            completed_size,
+            progress_count: self.work as u64,
+            error: self.error.clone(),
+            ..Default::default()
+        }
     }
 }
 
@@ -63,7 +68,9 @@ impl Simulation {
             setup_size: SETUP_SIZE,
             first_attempt: AttemptId(u64::MAX - 5),
         });
-        let add_task = |index| queue.add_task(index, TaskOptions { priority: index as u64, size: TASK_SIZE });
+        let add_task = |index| {
+            queue.add_task(index, TaskOptions { priority: index as u64, size: TASK_SIZE, avoided_worker: None })
+        };
         let open_tasks = (0..task_count).map(add_task).collect();
         let (now, workers, faulty_task, message_loss, outcomes, failures) = Default::default();
         let random = Rng::with_seed(seed);

@@ -9,7 +9,8 @@ use std::{
 };
 
 /// Version 1 has neither `custody_retention_slots` nor checkpoints. Before version 3, an acknowledged transfer was not durable.
-pub const FORMAT_VERSION: u32 = 3;
+/// Version 4 adds `has_only_records`.
+pub const FORMAT_VERSION: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
@@ -56,6 +57,9 @@ pub struct Genesis {
     pub data_shard_count: Option<u32>,
     pub custody_count: Option<u32>,
     pub custody_retention_slots: Option<u64>,
+    /// The only server is the coordinator of a run in segments, which has no payloads and takes no transfers.
+    #[serde(default)]
+    pub has_only_records: bool,
 }
 
 impl Genesis {

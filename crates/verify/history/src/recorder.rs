@@ -1,7 +1,7 @@
 //! Starts the clients, and stops them.
 
 use crate::{
-    Digest, Entry, HistoryWriter,
+    Digest, Entry, Genesis, HistoryWriter,
     certificate::Verifier,
     clients::{Client, auditor, auditor::Checkpoint},
     payload::State,
@@ -205,7 +205,8 @@ async fn open_session(options: &RecordOptions) -> Result<(Rc<Session>, Checkpoin
                 && is_own_genesis(&path, &body)?
             {
                 let verifier = Verifier::new(&body)?;
-                let expected_count = verifier.genesis.validator_count + verifier.genesis.builder_count;
+                let Genesis { validator_count, builder_count, has_only_records, .. } = verifier.genesis;
+                let expected_count = if has_only_records { 1 } else { validator_count + builder_count };
                 ensure!(
                     node_count == expected_count,
                     "{} lists {node_count} nodes; expected {expected_count}",

@@ -3,8 +3,9 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::unistd::Uid;
@@ -18,7 +19,7 @@ use slotsim_files::replace_file_with_mode;
 
 use super::program_path::get_program_path;
 use super::relocation::list_current_machines;
-use super::ssh::create_ssh_command;
+use super::ssh::{create_ssh_command, create_ssh_worker_command};
 use crate::options::{DeploymentChanges, LaunchMethod};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,13 +136,7 @@ impl Launcher {
         let directory = self.host_directory.clone().unwrap_or_else(|| layout.get_host_data_directory());
         let commands = match &self.method {
             LaunchMethod::Command(text) => {
-                let mut command = Command::new("sh");
-                // It shares the coordinator's standard streams, and must outlive their reader.
-                command
-                    .arg("-c")
-                    .arg(format!("trap '' PIPE; exec {text} \"$@\""))
-                    .arg("sh")
-                    .arg(get_program_path(layout)?);
+                let mut command = create_shell_command(text, layout)?;
                 command.args(["host", "-", "--directory"]).arg(directory);
                 vec![command]
             }
@@ -150,16 +145,45 @@ impl Launcher {
                 positions.map(|it| create_ssh_command(&self.machines[it], it, &directory)).collect::<Result<_>>()?
             }
         };
-        let spawn_command = |mut command: Command| {
-            if let Some(path) = self.working_directory.as_ref().filter(|path| path.is_dir()) {
-                command.current_dir(path);
-            }
-            // In a process group of its own it does not receive Ctrl-C, which would end the hosts before the check.
-            spawn_with_input(command.process_group(0), input.clone())
-                .with_context(|| format!("cannot start `{}`", self.method.get_command()))
-        };
-        commands.into_iter().map(spawn_command).collect()
+        commands.into_iter().map(|command| self.spawn_command(command, input.clone())).collect()
     }
+
+    /// Returns how many processes [`Launcher::spawn_workers`] needs for all machines.
+    pub fn count_processes(&self) -> usize {
+        if self.is_ssh() { self.machines.len() } else { 1 }
+    }
+
+    /// Starts the process at `index`, which runs `slotsim worker` on its machines with `input` as the standard input.
+    pub fn spawn_workers(&self, layout: &Layout, index: usize, input: Arc<[u8]>) -> Result<Child> {
+        let command = match (&self.method, self.host_directory.as_deref()) {
+            (LaunchMethod::Command(text), directory) => {
+                let mut command = create_shell_command(text, layout)?;
+                command.args(["worker", "-"]).args(directory.iter().flat_map(|path| ["--directory".as_ref(), *path]));
+                command
+            }
+            (LaunchMethod::Ssh, directory) => {
+                create_ssh_worker_command(&self.machines[index], directory.unwrap_or(Path::new("/tmp")))?
+            }
+        };
+        self.spawn_command(command, input)
+    }
+
+    fn spawn_command(&self, mut command: Command, input: Arc<[u8]>) -> Result<Child> {
+        if let Some(path) = self.working_directory.as_ref().filter(|path| path.is_dir()) {
+            command.current_dir(path);
+        }
+        // In a process group of its own it does not receive Ctrl-C, which would end the hosts before the check.
+        spawn_with_input(command.process_group(0), input)
+            .with_context(|| format!("cannot start `{}`", self.method.get_command()))
+    }
+}
+
+/// Returns a command that passes this program, and the arguments that the caller adds, to the launcher `text`.
+fn create_shell_command(text: &str, layout: &Layout) -> Result<Command> {
+    let mut command = Command::new("sh");
+    // It shares the coordinator's standard streams, and must outlive their reader.
+    command.arg("-c").arg(format!("trap '' PIPE; exec {text} \"$@\"")).arg("sh").arg(get_program_path(layout)?);
+    Ok(command)
 }
 
 #[cfg(test)]

@@ -26,6 +26,7 @@ pub use failure_service::serve_failures;
 pub use launched_hosts::Launch;
 pub use launcher::{Launcher, is_extracted};
 pub use path_probe::watch_path;
+pub use program_path::remove_program_copy;
 pub use relocation::{describe_assignment, list_current_machines, relocate_hosts};
 pub use slotsim_agent::requests::list_admitted_hosts;
 pub use survey::{

@@ -7,23 +7,34 @@ use anyhow::{Context, Result};
 
 /// `ssh` must not prompt, because it has no terminal. The probes end it if its machine fails.
 const SSH_OPTIONS: &str = "-T -o BatchMode=yes -o ConnectTimeout=10 -o ServerAliveInterval=10";
-/// Defines the operations `install` and `start` of the remote shell.
+/// Defines the operations `install`, `start` and `start-once` of the remote shell.
 const REMOTE_SCRIPT: &str = include_str!("ssh_remote.sh");
 
 /// Returns a command that copies this program to `directory` on `machine`, and runs it there as the host at `position`.
 pub fn create_ssh_command(machine: &str, position: usize, directory: &Path) -> Result<Command> {
+    let name = format!("slotsim-{}", slotsim_results::get_build_id()?);
+    create_command(machine, directory, &name, &["start", "host", "-", "--index", &position.to_string()])
+}
+
+/// Like [`create_ssh_command`], for a worker. Its copy of the program is removed as it starts.
+pub fn create_ssh_worker_command(machine: &str, directory: &Path) -> Result<Command> {
+    let name = format!("slotsim-{}", hex::encode(slotsim_channel::generate_random_bytes::<8>()?));
+    create_command(machine, directory, &name, &["start-once", "worker", "-", "--name", machine])
+}
+
+/// `arguments` are an operation of the remote script, and the program's arguments without `--directory`.
+fn create_command(machine: &str, directory: &Path, name: &str, arguments: &[&str]) -> Result<Command> {
     let directory =
         directory.to_str().with_context(|| format!("--ssh needs a UTF-8 path, not {}", directory.display()))?;
-    let name = format!("slotsim-{}", slotsim_results::get_build_id()?);
     // This path still names the running program after a rebuild has replaced its file.
     let local_program = format!("/proc/{}/exe", std::process::id());
     // The login shell may be a csh, which accepts no line break in an argument.
     let remote_script =
         Vec::from_iter(REMOTE_SCRIPT.lines().map(str::trim).filter(|it| !it.starts_with('#'))).join(" ");
-    let prefix = shlex::try_join(["exec", "sh", "-c", &remote_script, "sh", directory, &name])?;
-    let arguments = shlex::try_join(["host", "-", "--index", &position.to_string(), "--directory", directory])?;
+    let prefix = shlex::try_join(["exec", "sh", "-c", &remote_script, "sh", directory, name])?;
+    let arguments = shlex::try_join(arguments.iter().copied().chain(["--directory", directory]))?;
     let script = format!(
-        r#"trap '' PIPE; ssh {SSH_OPTIONS} -- "$1" "$2 install '$(cksum <"$4")'" <"$4" && exec ssh {SSH_OPTIONS} -- "$1" "$2 start $3""#
+        r#"trap '' PIPE; ssh {SSH_OPTIONS} -- "$1" "$2 install '$(cksum <"$4")'" <"$4" && exec ssh {SSH_OPTIONS} -- "$1" "$2 $3""#
     );
     let mut command = Command::new("sh");
     command.args(["-c", &script, "sh", machine, &prefix, &arguments, &local_program]);

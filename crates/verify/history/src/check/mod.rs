@@ -85,11 +85,13 @@ pub fn check_history(entries: &[Entry], options: &CheckOptions) -> Result<Report
     let mut report = Report::default();
     records::check_agreement(&history, report.get_verdict_mut(Property::Agreement));
     payloads::check_validity(&history, report.get_verdict_mut(Property::Validity));
-    payloads::check_availability(&history, options, report.get_verdict_mut(Property::Availability));
+    if !genesis.has_only_records {
+        payloads::check_availability(&history, options, report.get_verdict_mut(Property::Availability));
+        transfers::check_transfers(&history, report.get_verdict_mut(Property::Transfers));
+    }
     records::check_order(&history, report.get_verdict_mut(Property::Order));
     records::check_time_order(&history, report.get_verdict_mut(Property::Order));
     records::check_recovery(&history, report.get_verdict_mut(Property::Recovery));
-    transfers::check_transfers(&history, report.get_verdict_mut(Property::Transfers));
     check_responses(&history, report.get_verdict_mut(Property::Responses));
     timing::measure_history(&history, &options.phase_starts, &mut report);
     Ok(report)
@@ -102,6 +104,9 @@ fn check_responses(history: &History, verdict: &mut Verdict) {
             (Request::Malformed { expected_statuses, .. }, Response::Error { status, code, .. }) => {
                 // A node at its connection limit does not parse the request. An event stream then has status 200.
                 expected_statuses.contains(status) || (code == "overloaded" && [200, 503].contains(status))
+            }
+            (Request::Payload { .. }, Response::Error { status, code, .. }) if history.genesis.has_only_records => {
+                [(501, "sequential_run_required"), (503, "overloaded")].contains(&(*status, code))
             }
             (_, Response::Error { status, code, .. }) => [404, 409, 410, 429, 503].contains(status) && !code.is_empty(),
             (_, response) => !matches!(response, Response::Invalid(_)),

@@ -32,7 +32,8 @@ pub fn check_validity(history: &History, verdict: &mut Verdict) {
         }
     }
     for (slot, record) in history.chain.range(..=history.final_audit.map_or(u64::MAX, |(slot, _)| slot)) {
-        if !certified_slots.contains(slot) || (record.outcome == Outcome::Proven && !executed_slots.contains(slot)) {
+        let has_payload = record.outcome == Outcome::Proven && !history.genesis.has_only_records;
+        if !certified_slots.contains(slot) || (has_payload && !executed_slots.contains(slot)) {
             verdict.report_missing_data(format!("slot {slot} was not verified and executed"));
         }
     }

@@ -25,7 +25,8 @@ const MAX_CLOCK_DELAY_GROWTH: f64 = 1.25;
 enum SlotPayload {
     Retrieved(Bytes),
     NotProven,
-    Expired,
+    /// It has expired, or the server has only records.
+    Unavailable,
 }
 
 impl Client {
@@ -52,10 +53,11 @@ impl Client {
             self.wait_for_retry(0.1).await;
         }
         match self.retry_request(Request::Certificate { slot }).await.0 {
+            _ if self.session.verifier.genesis.has_only_records => SlotPayload::Unavailable,
             Response::Records(records) if records[0].outcome == Outcome::Proven => {
                 match self.retry_request(Request::Payload { slot }).await {
                     (Response::Payload { .. }, bytes) => SlotPayload::Retrieved(bytes),
-                    _ => SlotPayload::Expired,
+                    _ => SlotPayload::Unavailable,
                 }
             }
             _ => SlotPayload::NotProven,
@@ -119,7 +121,7 @@ pub async fn execute_chain(session: Rc<Session>, seed: u64, checkpoint: &mut Che
     let mut payloads = stream::iter(checkpoint.slot + 1..).map(fetch_payload).buffered(4);
     while let Some((slot, payload)) = payloads.next().await {
         visited_slot.set(slot);
-        if slot != checkpoint.slot + 1 || matches!(payload, SlotPayload::Expired) {
+        if slot != checkpoint.slot + 1 || matches!(payload, SlotPayload::Unavailable) {
             continue;
         }
         if let SlotPayload::Retrieved(payload) = payload {

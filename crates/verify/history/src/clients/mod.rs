@@ -30,6 +30,7 @@ impl Client {
             1 | 12..=17 => self.poll_records().await,
             2 | 18 => self.fetch_payloads().await,
             3 | 19 => self.fetch_certificates().await,
+            _ if self.session.verifier.genesis.has_only_records => self.fetch_certificates().await,
             4 => self.send_transfers().await,
             _ => self.send_faulty_requests().await,
         }

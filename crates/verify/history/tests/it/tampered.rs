@@ -62,6 +62,7 @@ fn create_history() -> Vec<Entry> {
         data_shard_count: None,
         custody_count: None,
         custody_retention_slots: None,
+        has_only_records: false,
     };
     let mut entries = vec![Entry::Session { format_version: FORMAT_VERSION, genesis }];
     entries.push(create_operation(0, 3, Request::Submit(TRANSFER), Response::Receipt { slot: None }));
@@ -401,8 +402,8 @@ fn appends_after_a_torn_line_and_refuses_another_version() {
     std::fs::write(&path, format!("{line}\n{}", &line[..40])).unwrap();
     HistoryWriter::open(&path, genesis).unwrap().flush().unwrap();
     assert_eq!(read_history(&path).unwrap(), [session.clone(), session]);
-    std::fs::write(&path, line.replace("\"format_version\":3", "\"format_version\":4")).unwrap();
-    assert!(read_history(&path).unwrap_err().to_string().contains("format_version 4"));
+    std::fs::write(&path, line.replace("\"format_version\":4", "\"format_version\":5")).unwrap();
+    assert!(read_history(&path).unwrap_err().to_string().contains("format_version 5"));
 }
 
 #[test]
