@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{EventCollector, Measurement, Recorder};
-use slotsim_types::NodeId;
+use slotsim_types::{Config, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MIN_GROUP_NODE_COUNT: usize = 256;
@@ -45,10 +45,14 @@ pub struct EventSink {
 
 impl EventSink {
     pub fn new(recorder: &Recorder) -> EventSink {
-        let count = recorder.get_options().config.get_node_count() / MIN_GROUP_NODE_COUNT;
-        let create_group = |_| NodeGroup { collector: recorder.create_collector(), entries: Vec::new() };
+        EventSink::with_collectors(&recorder.get_options().config, || recorder.create_collector())
+    }
+
+    pub fn with_collectors(config: &Config, create_collector: impl Fn() -> EventCollector) -> EventSink {
+        let count = config.get_node_count() / MIN_GROUP_NODE_COUNT;
+        let create_group = |_| NodeGroup { collector: create_collector(), entries: Vec::new() };
         let groups = (0..count.clamp(1, MAX_GROUP_COUNT)).map(create_group).collect();
-        EventSink { groups, collector: recorder.create_collector(), digest: 0 }
+        EventSink { groups, collector: create_collector(), digest: 0 }
     }
 
     pub fn add_entry(&mut self, node: NodeId, entry: LogEntry) {

@@ -127,9 +127,9 @@ impl RetrievalProbe {
         }
     }
 
-    /// Returns whether a client has not finished its request.
-    pub fn has_running_requests(&self) -> bool {
-        !self.running_requests.lock().is_empty()
+    /// Returns the node of each request that a client has not finished.
+    pub fn list_requested_nodes(&self) -> Vec<NodeId> {
+        self.running_requests.lock().values().copied().collect()
     }
 
     /// Starts the retrieval of a payload at or below `saved_slot`, unless every client is busy.

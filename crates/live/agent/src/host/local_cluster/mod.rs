@@ -83,6 +83,10 @@ pub struct ClockObserver {
 }
 
 impl ClockObserver {
+    pub fn get_table(&self) -> Arc<ClockTable> {
+        self.table.clone()
+    }
+
     pub fn get_time(&self) -> ProtocolTime {
         self.table.get_time().max(self.table.get_watermark())
     }
