@@ -10,6 +10,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use slotsim_checker::{ModelExcess, PromiseStatus, Promises, RecoveryTimes, SlotSet};
+use slotsim_recording::RegenerationCounts;
 use slotsim_scenario::FaultKind;
 use slotsim_types::{Digest, Slot};
 use std::collections::BTreeMap;
@@ -108,6 +109,8 @@ pub struct Summary {
     /// The first 1,000 of each kind.
     #[serde(default)]
     pub unplanned_failures: Vec<UnplannedFailure>,
+    #[serde(default)]
+    pub regenerated_shards: RegenerationCounts,
     #[serde(flatten)]
     pub slots: SlotStatistics,
     pub recovery_slots: RecoveryTimes,

@@ -1,5 +1,6 @@
 //! What an engine supplies besides the nodes' events.
 
+use crate::regeneration::RegenerationCounts;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
@@ -192,6 +193,8 @@ pub struct EngineReport {
     pub clock: Option<String>,
     #[serde(default)]
     pub schedule_mismatch_count: u64,
+    #[serde(default)]
+    pub regenerated_shards: RegenerationCounts,
     /// The host of each node at the end of a live run, for `nodes.csv`.
     #[serde(skip)]
     pub node_hosts: Vec<String>,

@@ -19,6 +19,7 @@ mod entry;
 mod histogram;
 mod input;
 mod open_batch;
+mod regeneration;
 mod rule_objection;
 mod schedule;
 
@@ -32,5 +33,6 @@ pub use entry::*;
 pub use histogram::*;
 pub use input::*;
 pub use open_batch::*;
+pub use regeneration::RegenerationCounts;
 pub use rule_objection::RuleObjection;
 pub use schedule::*;

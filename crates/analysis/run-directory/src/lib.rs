@@ -56,8 +56,8 @@ pub use slotsim_metrics::{
     is_model_column,
 };
 pub use slotsim_recording::{
-    DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, FailureKind, Measurement, Percentiles, ReplayedFailure,
-    RetrievalResult, compute_percentiles, is_disrupted,
+    DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, FailureKind, Measurement, Percentiles, RegenerationCounts,
+    ReplayedFailure, RetrievalResult, compute_percentiles, is_disrupted,
 };
 pub use slotsim_scenario::TraceFilter;
 pub use table::{convert_csv_to_parquet, escape_formula};

@@ -13,5 +13,5 @@ pub use modelled::ModelledBackend;
 pub use prover::{burn_cpu_time, get_thread_cpu_time};
 pub use real::{
     ACCOUNT_COUNT, BackendError, CLIENT_ACCOUNT_COUNT, GENESIS_BALANCE, KeySet, KeyTable, MAX_RECEIPT_COUNT,
-    PublicKeys, RealBackend, SecretKey, TRANSFER_BYTES, decode_transfers,
+    PayloadRecipe, PublicKeys, RealBackend, SecretKey, TRANSFER_BYTES, decode_transfers,
 };

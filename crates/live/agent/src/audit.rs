@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_control::layout::{Durability, Layout, iter_nodes, read_number, write_number};
-use slotsim_regeneration::{RegenerationClient, is_unrebuilt};
+use slotsim_regeneration::{LackingShards, RegenerationClient, is_unrebuilt};
 use slotsim_results::{Audit, DiskTime, RunDirectory, find_chain_end};
 use slotsim_store::{Reader, StoreError};
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
@@ -49,6 +49,15 @@ pub enum ShardSearch {
     UndoArchive(ProtocolTime),
 }
 
+/// The validators that have a shard of one payload.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct ShardHolders {
+    /// After the first audit of the payload, it includes those that hold their shard only in the model.
+    pub holders: Bitmap,
+    /// Before that audit: those that hold their shard in the model, and whose files have lost it.
+    pub lost: Bitmap,
+}
+
 /// Reads the stores of a run, whether their nodes are up or down. Corrupt data counts as absent. So does data that
 /// cannot be read, after which [`Stores::check_access`] fails unless that node has failed and is down.
 pub trait Stores: Send + Sync {
@@ -67,6 +76,18 @@ pub trait Stores: Send + Sync {
 
     /// Returns for each of `payloads` those of `validators` that hold their shard. Each store is read once.
     fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap>;
+
+    /// Like [`Stores::list_holders`], for the checker, which has audited the payloads up to `audited_slot`.
+    fn audit_holders(
+        &self,
+        validators: &Bitmap,
+        payloads: &[PayloadId],
+        search: ShardSearch,
+        _audited_slot: Slot,
+    ) -> Vec<ShardHolders> {
+        let lists = self.list_holders(validators, payloads, search).into_iter();
+        lists.map(|holders| ShardHolders { holders, lost: Bitmap::default() }).collect()
+    }
 
     fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap {
         self.list_holders(validators, &[payload], search).pop().unwrap_or_default()
@@ -97,7 +118,6 @@ pub trait Stores: Send + Sync {
     fn forget_failed_reads(&self) {}
 
     /// Declares that no further slot will record the loss of a host, so that a read of a newly lost one is abandoned.
-    /// A shard that the files lack then counts only once it has been rebuilt.
     fn start_final_audit(&self) {}
 
     /// Allows reads to use every core of this machine. It is off while nodes run there on the wall clock.
@@ -119,8 +139,6 @@ pub struct LocalStores {
     run_directory: Option<RunDirectory>,
     retention_slot_count: Option<u64>,
     is_parallel: AtomicBool,
-    /// A rebuild that fails later can then no longer stop the run.
-    is_final_audit: AtomicBool,
     /// The error of the first read that was abandoned.
     failure: Mutex<Option<String>>,
 }
@@ -144,7 +162,6 @@ impl LocalStores {
             run_directory: None,
             retention_slot_count: config.custody_retention_slots,
             is_parallel: AtomicBool::new(true),
-            is_final_audit: AtomicBool::new(false),
             failure: Mutex::default(),
         }
     }
@@ -169,7 +186,6 @@ impl LocalStores {
             run_directory: self.run_directory.clone(),
             retention_slot_count: self.retention_slot_count,
             is_parallel: self.is_parallel.load(Ordering::Relaxed).into(),
-            is_final_audit: self.is_final_audit.load(Ordering::Relaxed).into(),
             failure: Mutex::default(),
         }
     }
@@ -200,7 +216,7 @@ impl LocalStores {
             is_unrebuilt(data_directory) && client.as_ref().map_or(Ok(true), RegenerationClient::is_replaying)?;
         anyhow::ensure!(
             !is_incomplete,
-            "{} is not rebuilt yet; `slotsim resume` completes it",
+            "{} is not regenerated yet; `slotsim resume` completes it",
             data_directory.display()
         );
         Ok(client)
@@ -211,19 +227,16 @@ impl LocalStores {
         Ok(reader.attach_backup(backup))
     }
 
-    /// Returns those of `validators`, whose files lack their shard of `payload`, that get it back from a rebuild.
-    fn filter_rebuilt_holders(&self, validators: &Bitmap, payload: PayloadId) -> Option<Bitmap> {
+    /// Sends `query` to the regenerator of the host with the stores of `validators`, if it has one.
+    fn query_regenerator<T>(
+        &self,
+        validators: &Bitmap,
+        query: impl Fn(RegenerationClient) -> io::Result<T>,
+    ) -> Option<T> {
         // All stores of a running host have one regenerator, which only an unrebuilt store requires.
         let directories = validators.iter().filter_map(|node| Some((node, &self.directories.get(node.as_usize())?.1)));
         let (node, _) = directories.max_by_key(|(_, directory)| is_unrebuilt(directory))?;
-        self.read_required_store(node, |_| {
-            let client = self.connect_regenerator(node)?;
-            let send_query = match self.is_final_audit.load(Ordering::Relaxed) {
-                true => RegenerationClient::restore_shards,
-                false => RegenerationClient::filter_holders,
-            };
-            anyhow::Ok(client.map(|client| send_query(&client, validators.clone(), payload)).transpose()?)
-        })
+        self.read_required_store(node, |_| anyhow::Ok(self.connect_regenerator(node)?.map(&query).transpose()?))
     }
 
     /// Returns for each of `payloads` whether `validator` has its shard.
@@ -289,25 +302,45 @@ impl Stores for LocalStores {
     }
 
     fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap> {
+        self.audit_holders(validators, payloads, search, Slot::GENESIS).into_iter().map(|it| it.holders).collect()
+    }
+
+    fn audit_holders(
+        &self,
+        validators: &Bitmap,
+        payloads: &[PayloadId],
+        search: ShardSearch,
+        audited_slot: Slot,
+    ) -> Vec<ShardHolders> {
         let flags = self.map_validators(validators, |node| Some((node, self.verify_shards(node, payloads, search)?)));
         let collect_holders = |(index, &payload): (usize, &PayloadId)| {
             let mut holders = Bitmap::from_iter(flags.iter().filter(|(_, flags)| flags[index]).map(|(node, _)| *node));
             let lacking = validators.subtract(&holders);
-            holders.union_with(&self.filter_rebuilt_holders(&lacking, payload).unwrap_or_default());
-            holders
+            // The first audit of each payload tells the host which shards it may restore from now on.
+            let is_report_due = lacking.is_empty() && audited_slot > Slot::GENESIS && payload.slot > audited_slot;
+            let host_nodes = if is_report_due { holders.iter().take(1).collect() } else { lacking.clone() };
+            let query =
+                |client: RegenerationClient| client.report_lacking_shards(lacking.clone(), payload, audited_slot);
+            let LackingShards { regenerable, unaudited } =
+                self.query_regenerator(&host_nodes, query).unwrap_or_default();
+            holders.union_with(&regenerable);
+            ShardHolders { holders, lost: unaudited }
         };
         payloads.iter().enumerate().map(collect_holders).collect()
     }
 
+    /// It reads only files. If one lacks an audited shard, it waits until the host has restored that.
     fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)> {
+        let read_own_shard = |reader: &Reader| match reader.read_stored_shard(payload)? {
+            None => reader.read_logged_shard(payload),
+            shard => Ok(shard),
+        };
+        let mut shards =
+            self.map_validators(validators, |node| Some((node, self.read_required_store(node, read_own_shard)?)));
+        let lacking = validators.subtract(&shards.iter().map(|(node, _)| *node).collect());
+        self.query_regenerator(&lacking, |client| client.restore_shards(lacking.clone(), payload));
         let read_shard = |node| {
-            let rebuild_shard = |reader: &Reader| anyhow::Ok(self.attach_backup(node, reader)?.read_shard(payload)?);
-            let read_own_shard = |reader: &Reader| match reader.read_shard(payload)? {
-                None => reader.read_logged_shard(payload),
-                shard => Ok(shard),
-            };
             let shard = self.read_required_store(node, read_own_shard);
-            let shard = shard.or_else(|| self.read_required_store(node, rebuild_shard));
             // Only `ShardSearch::UndoArchive` names such a holder.
             let read_undo_shard = |reader: &Reader| {
                 let readers = reader.open_undo_readers(ProtocolTime::MIN)?;
@@ -315,7 +348,8 @@ impl Stores for LocalStores {
             };
             Some((node, shard.or_else(|| self.read_required_store(node, read_undo_shard))?))
         };
-        self.map_validators(validators, read_shard)
+        shards.extend(self.map_validators(&lacking, read_shard));
+        shards
     }
 
     fn list_snapshots(&self, validators: &Bitmap) -> Vec<PayloadId> {
@@ -356,10 +390,6 @@ impl Stores for LocalStores {
 
     fn forget_failed_reads(&self) {
         *self.failure.lock() = None;
-    }
-
-    fn start_final_audit(&self) {
-        self.is_final_audit.store(true, Ordering::Relaxed);
     }
 
     fn set_parallel(&self, is_parallel: bool) {

@@ -22,12 +22,11 @@ use slotsim_supervisor::{GenerationId, Input, ProcessId, StoreVersions};
 use slotsim_types::{Config, MILLISECOND, Nanos, ProtocolTime, SECOND};
 
 use crate::audit::{LocalStores, Stores};
-use crate::host_part::HostPart;
 use crate::lease::start_lease_renewal;
 use crate::messages::{EventBatch, EventCursor, HostReport, HostStatus, JoinRequest, JoinResponse, Json, Request};
 use crate::part_transfer::answer_part_request;
-use crate::rebuild_hosts::open_host_files;
 use crate::requests::{call_addresses, request_status};
+use crate::store_survey::answer_survey;
 use crate::tail::{LogTail, is_log_damaged};
 
 /// The longest time span of one batch of events.
@@ -153,13 +152,6 @@ impl DataService {
         self.report.lock().state.generation.is_some()
     }
 
-    /// The nodes may stop at the end of the run before the plan has the request for that.
-    fn has_run_ended(&self) -> bool {
-        let is_stopped = self.report.lock().state.phase == HostPhase::Stopped;
-        let plan = self.plan.lock();
-        !plan.is_interrupted && (plan.is_stop_requested || is_stopped)
-    }
-
     fn create_status(&self, plan: &Plan) -> HostStatus {
         let generation = plan.log.as_ref().and_then(|log| log.lineage.generations.last());
         HostStatus {
@@ -203,9 +195,6 @@ impl DataService {
             }
             Request::Events { coordinator_id, from, checker_limit, generation_number } => {
                 Ok(borsh::to_vec(&self.serve_events(coordinator_id, from, checker_limit, generation_number)?)?)
-            }
-            Request::HeldSlots { part, nodes } => {
-                Ok(borsh::to_vec(&HostPart::read(&self.parts, part)?.list_held_slots(&self.config, &nodes)?)?)
             }
             Request::Release => {
                 self.plan.lock().release_hosts();
@@ -299,12 +288,9 @@ impl DataService {
 
     fn read_stores(&self, request: Request) -> Result<Vec<u8>> {
         // The checker would keep the shards as lost that an old copy lacks, although the host may return with its latest data.
-        let is_validation = matches!(&request, Request::Rebuild { request, .. } if request.is_validation());
+        let is_validation = matches!(request, Request::Survey { .. });
         ensure!(is_validation || self.is_admitted(), "no generation has admitted the host yet");
         let stores = self.stores.create_handle();
-        if self.has_run_ended() {
-            stores.start_final_audit();
-        }
         let response = match request {
             Request::Chain { node, after_slot, limit, time: None } => {
                 borsh::to_vec(&stores.read_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT)))?
@@ -317,11 +303,11 @@ impl DataService {
                 let client = RegenerationClient::connect(self.layout.get_root()).ok();
                 borsh::to_vec(&client.map(|client| client.list_damaged_nodes()).transpose()?.unwrap_or_default())?
             }
-            Request::Holders { validators, payloads, search } => {
-                borsh::to_vec(&stores.list_holders(&validators, &payloads, search))?
+            Request::Holders { validators, payloads, search, audited_slot } => {
+                borsh::to_vec(&stores.audit_holders(&validators, &payloads, search, audited_slot))?
             }
-            Request::Rebuild { nodes, request } => {
-                borsh::to_vec(&open_host_files(&self.layout, &self.config).answer_request(&nodes, &request)?)?
+            Request::Survey { nodes, request } => {
+                borsh::to_vec(&answer_survey(&self.layout, &self.config, &nodes, &request)?)?
             }
             Request::Snapshots { validators } => borsh::to_vec(&stores.list_snapshots(&validators))?,
             Request::Shards { validators, payload } => borsh::to_vec(&stores.read_shards(&validators, payload))?,
@@ -397,10 +383,10 @@ impl DataService {
 #[cfg(test)]
 mod tests {
 
-    use slotsim_regeneration::HostRequest;
     use slotsim_types::{Bitmap, NodeId, Slot};
 
     use super::*;
+    use crate::store_survey::SurveyRequest;
     use slotsim_control::setup::{create_unkeyed_config, parse_scenario};
 
     fn create_service(root: &tempfile::TempDir) -> DataService {
@@ -515,7 +501,7 @@ mod tests {
             let requests = [
                 Request::Chain { node, after_slot, limit: 1, time: None },
                 Request::Snapshots { validators: Bitmap::default() },
-                Request::Rebuild { nodes: Bitmap::default(), request: HostRequest::ListBlocks { after_slot } },
+                Request::Survey { nodes: Bitmap::default(), request: SurveyRequest::ListBlocks { after_slot } },
             ];
             let is_answered = requests.map(|request| service.handle_request(request).is_ok());
             assert_eq!(is_answered, [generation.is_some(), generation.is_some(), true]);

@@ -7,20 +7,17 @@ use rayon::prelude::*;
 use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, PartId, PartStore};
 use slotsim_control::layout::Layout;
 use slotsim_node::NodePart;
-use slotsim_regeneration::{SavedCatalog, SlotShards};
+use slotsim_regeneration::SavedCatalog;
 use slotsim_state::{Environment, Saveable};
 use slotsim_store::discard_undo_data;
-use slotsim_types::{Bitmap, Config, NodeId, ProtocolTime, Slot};
+use slotsim_types::{Config, NodeId, ProtocolTime};
 use slotsim_virtual::GuideState;
-
-/// The nodes of a part, and the result of [`SavedCatalog::list_held_slots`].
-pub type HeldSlots = (Bitmap, Vec<(Slot, SlotShards)>);
 
 /// Saving it stores the values that are equal in several nodes once.
 #[derive(Saveable)]
 pub struct HostPart {
     pub nodes: BTreeMap<NodeId, NodePart>,
-    /// From which the nodes' archives are rebuilt.
+    /// From which the nodes' archives are regenerated.
     pub catalog: SavedCatalog,
     /// The guiding run of all hosts' nodes, at an earlier time.
     pub guide_state: Option<GuideState>,
@@ -30,10 +27,6 @@ impl HostPart {
     pub fn read(store: &PartStore, id: PartId) -> Result<HostPart> {
         let state = store.read_state(id).with_context(|| format!("cannot read the checkpoint part {id}"))?;
         state.load_root(&Environment::default()).with_context(|| format!("cannot decode the checkpoint part {id}"))
-    }
-
-    pub fn list_held_slots(&self, config: &Config, lost_nodes: &Bitmap) -> Result<HeldSlots> {
-        Ok((self.nodes.keys().copied().collect(), self.catalog.list_held_slots(config, lost_nodes)?))
     }
 }
 

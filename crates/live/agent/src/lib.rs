@@ -13,9 +13,8 @@ pub mod lease;
 
 mod log_entries;
 pub mod messages;
-mod moved_stores;
 pub mod part_transfer;
 pub mod probe;
-pub mod rebuild_hosts;
 pub mod requests;
+pub mod store_survey;
 pub mod tail;

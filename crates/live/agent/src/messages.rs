@@ -14,11 +14,11 @@ use slotsim_control::plan::{EncodedProof, PlanUpdate, PlanVersion};
 use slotsim_control::resources::ResourceSample;
 use slotsim_node::LogEntry;
 use slotsim_preflight::DiskRequirement;
-use slotsim_regeneration::HostRequest;
 use slotsim_supervisor::{JoinedHost, ProcessId, StoreVersions};
 use slotsim_types::{Bitmap, Digest, MonotonicTime, NodeId, PayloadId, ProtocolTime, Slot};
 
 use crate::audit::ShardSearch;
+use crate::store_survey::SurveyRequest;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -44,11 +44,12 @@ pub enum Request {
         limit: u32,
         time: Option<ProtocolTime>,
     },
-    /// Returns a `Bitmap` of those of `validators` that hold their shard.
+    /// Returns the result of [`Stores::audit_holders`](crate::audit::Stores::audit_holders).
     Holders {
         validators: Bitmap,
         payloads: Vec<PayloadId>,
         search: ShardSearch,
+        audited_slot: Slot,
     },
     /// Returns a `Vec<(NodeId, Fragment)>`.
     Shards {
@@ -72,15 +73,10 @@ pub enum Request {
     },
     /// Returns the highest such `Slot`.
     ReleasedSlot,
-    /// Returns the [`HeldSlots`](crate::host_part::HeldSlots) of `part` for the lost `nodes`.
-    HeldSlots {
-        part: PartId,
-        nodes: Bitmap,
-    },
     /// Returns a `Vec<u8>` with the response to `request`.
-    Rebuild {
+    Survey {
         nodes: Bitmap,
-        request: HostRequest,
+        request: SurveyRequest,
     },
     Part(PartRequest),
     /// Returns a `Json<JoinResponse>`.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use slotsim_results::FailureKind;
+use slotsim_results::{FailureKind, RegenerationCounts};
 use slotsim_supervisor::{GenerationId, ProcessId};
 use slotsim_types::{Nanos, NodeId, ProtocolTime};
 
@@ -84,8 +84,9 @@ pub struct HostState {
     pub blocked_answer_count: u64,
     /// How far the replay of `generation` has come; `None` once it has ended, or without one.
     pub replay_time: Option<ProtocolTime>,
-    /// Increases while stores are being rebuilt.
+    /// Increases while stores are being regenerated.
     pub rebuild_step_count: u64,
+    pub regenerated_shards: RegenerationCounts,
     /// Increases with each start of a generation or a node, and with each phase of a replay.
     pub recovery_step_count: u64,
     /// Increases with each sync of the replicated log.

@@ -201,7 +201,6 @@ impl Plan {
         Settings {
             validator_count: config.validator_count,
             stakes: config.stakes.clone(),
-            holder_threshold: config.get_holder_threshold(),
             initial_host_count: self.get_initial_host_count(),
             joined_hosts: self.joined_hosts.clone(),
             hosts: (0..self.get_initial_host_count())

@@ -62,6 +62,7 @@ pub struct StreamingCheck {
     events: EventFeed,
     pub gate: Arc<ReplayGate>,
     pub checkpoints: Arc<CheckpointKeeper>,
+    stores: Arc<GatedStores>,
     audit: StoreAudit,
     probe: Option<(RetrievalProbe, Arc<ProbedRun>)>,
     /// The latest result of [`StreamingCheck::find_clock_limit`], with its open slot and its fault schedule.
@@ -85,9 +86,11 @@ impl StreamingCheck {
         };
         let gate = ReplayGate::new(plan.clone(), cluster_client.cloned(), interrupt);
         let checkpoints = Arc::<CheckpointKeeper>::default();
+        let stores = Arc::new(GatedStores::new(stores, gate.clone(), checkpoints.clone()));
         Ok(StreamingCheck {
             events: EventFeed::open(&recorder, plan.clone(), gate.clone(), cluster_client)?,
-            audit: StoreAudit::new(&config, Arc::new(GatedStores::new(stores, gate.clone(), checkpoints.clone()))),
+            audit: StoreAudit::new(&config, stores.clone()),
+            stores,
             gate,
             checkpoints,
             collector: recorder.create_collector(),
@@ -216,6 +219,7 @@ impl StreamingCheck {
         self.audit.clock_time = self.probe.as_ref().and_then(|(_, run)| run.get_time());
         self.recorder.advance([&mut self.collector, self.events.get_collector()], slot_end, &mut self.audit)?;
         self.recorder.sync_recording()?;
+        *self.stores.audited_slot.lock() = self.recorder.get_audited_slot();
         self.checkpoints.save_due_checkpoint(&mut self.recorder).map(|()| true)
     }
 

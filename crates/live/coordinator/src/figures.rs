@@ -7,7 +7,7 @@ use slotsim_clock::ClockMode;
 use slotsim_control::host_state::ClockFigures;
 use slotsim_control::host_state::HostState;
 use slotsim_control::resources::CpuTime;
-use slotsim_results::EngineReport;
+use slotsim_results::{EngineReport, RegenerationCounts};
 use slotsim_types::{Config, MILLISECOND, Nanos};
 
 fn convert_to_milliseconds(duration: Nanos) -> f64 {
@@ -61,7 +61,10 @@ pub fn create_engine_report(config: &Config, clock: ClockMode, hosts: &[HostStat
     let counter_figures = counter_figures.into_iter().map(|(name, value)| (name, json!(value)));
     let timed_parts = ["clock", "CPU times", "disk times"].into_iter().filter(|_| clock != ClockMode::Wall);
     let links = (config.transport != slotsim_types::TransportModel::Host).then_some("network links");
+    let mut regenerated_shards = RegenerationCounts::default();
+    hosts.iter().for_each(|host| regenerated_shards += host.regenerated_shards);
     EngineReport {
+        regenerated_shards,
         clock: Some(clock.to_string()),
         cpu_seconds_per_slot: per_slot.node_seconds + per_slot.supervisor_seconds,
         modelled: timed_parts.chain(links).chain(["proofs"]).map(String::from).collect(),

@@ -25,7 +25,7 @@ use slotsim_supervisor::{
     Cause, CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, GenerationId, HostIndex, Input,
     Lineage, Output, ReplaySettings, WITNESS_TIMEOUT,
 };
-use slotsim_types::{Config, Nanos, ProtocolTime};
+use slotsim_types::{Config, Nanos, NodeId, ProtocolTime};
 
 use crate::fault_model::list_scheduled_faulty_validators;
 use crate::fault_socket::UnknownOutcome;
@@ -258,10 +258,6 @@ impl Recovery {
                     let names = hosts.into_iter().map(|host| self.plan.get_copy().get_host_name(host)).collect();
                     self.get_status().notifications.push(Notification::SlowHosts(names));
                 }
-                Output::PostponeMoves(cause) => {
-                    let warning = Notification::Warning(format!("no nodes move for now, because {cause}"));
-                    self.get_status().notifications.push(warning);
-                }
                 Output::TakeCheckpoint(plan) => {
                     // The copy of the coordinator's part may have failed.
                     if std::mem::replace(&mut is_checkpoint_pending, true) {
@@ -298,15 +294,7 @@ impl Recovery {
                         .send_input(Input::FaultyValidators { generation, validators: validators.iter().collect() });
                 }
                 Output::CheckShards { generation, holders, node_hosts } => {
-                    let is_stop_requested = self.plan.get_copy().is_stop_requested;
-                    self.start_shard_audit(generation, move |audit| {
-                        // No node would repair the lost stores any more.
-                        ensure!(!is_stop_requested, "the nodes have stopped");
-                        audit.check_repair(&holders, &node_hosts)
-                    });
-                }
-                Output::CountShards { generation, query } => {
-                    self.start_shard_audit(generation, move |audit| audit.check_rebuild(&query))
+                    self.start_shard_audit(generation, holders, node_hosts)
                 }
                 _ => {}
             }
@@ -380,14 +368,19 @@ impl Recovery {
     fn start_shard_audit(
         self: &Arc<Self>,
         generation: GenerationId,
-        check_shards: impl FnOnce(ShardAudit) -> Result<()> + Send + 'static,
+        holders: BTreeSet<NodeId>,
+        node_hosts: Vec<HostIndex>,
     ) {
         self.get_status().shard_check_count += 1;
-        let recovery = self.clone();
+        let (recovery, is_stop_requested) = (self.clone(), self.plan.get_copy().is_stop_requested);
         thread::spawn(move || {
             let cluster = recovery.cluster_client.as_ref().map(|client| &client.cluster);
-            let audit = ShardAudit { config: &recovery.config, layout: &recovery.plan.layout, cluster };
-            let result = recovery.stage_local_journal().and_then(|()| check_shards(audit));
+            let result = recovery.stage_local_journal().and_then(|()| {
+                // No node would repair the lost stores any more.
+                ensure!(!is_stop_requested, "the nodes have stopped");
+                ShardAudit::new((&recovery.config, &recovery.plan.layout), cluster, &holders, &node_hosts)
+                    .check_repair()
+            });
             let result = result.map_err(|error| format!("{error:#}"));
             recovery.supervisor.send_input(Input::ShardsChecked { generation, result });
             recovery.get_status().shard_check_count -= 1;

@@ -8,8 +8,6 @@ use slotsim_scenario::{FaultKind, Scenario};
 use slotsim_supervisor::{CheckpointSpacing, DEFAULT_CHECKPOINT_INTERVAL};
 use slotsim_types::{Config, SNAPSHOT_BYTES};
 
-use crate::spare_shards::SpareEstimate;
-
 /// The payloads in the nodes' buffers and working sets. A part holds each distinct one once.
 const SHARED_PAYLOAD_COUNT: f64 = 30.0;
 const BUILDER_PAYLOAD_COUNT: f64 = 2.0;
@@ -22,7 +20,7 @@ const STORED_CHECKPOINT_COUNT: f64 = 2.0;
 const MAX_HELD_PART_COUNT: f64 = 3.0;
 /// The nodes' states, their encoding, and the compressed objects.
 const MEMORY_COPY_COUNT: f64 = 3.0;
-/// The chain entries from which a lost store is rebuilt.
+/// The chain entries from which a lost store is regenerated.
 const CATALOG_BYTES_PER_SLOT: f64 = 1500.0;
 
 /// Returns the nanoseconds of wall time for which a store keeps what it deletes or loses: up to two checkpoint intervals. A shorter
@@ -64,7 +62,6 @@ impl CheckpointEstimate {
         (config, clock, checkpoint_interval): (&Config, ClockMode, Option<Duration>),
         [validator_count, builder_count]: [f64; 2],
         payload_bytes: f64,
-        spare_shards: SpareEstimate,
     ) -> Self {
         let (node_count, slot_count) = (validator_count + builder_count, scenario.get_final_slot().0 as f64);
         let part_bytes = (SHARED_PAYLOAD_COUNT + BUILDER_PAYLOAD_COUNT * builder_count) * payload_bytes
@@ -81,14 +78,10 @@ impl CheckpointEstimate {
         let undo_slot_count = slot_count.min(undo_duration / config.timing.slot_duration as f64);
         let undo_bytes = validator_count * undo_slot_count * f64::from(config.get_shard_length(payload_bytes as u32));
         let undo_bytes = if deletes_shards { undo_bytes } else { 0.0 };
-        let retention_slot_count = config.custody_retention_slots.map_or(slot_count, |count| count as f64);
-        let spare_bytes =
-            payload_bytes * spare_shards.count_payloads(slot_count.min(retention_slot_count + 2.0 * undo_slot_count));
         CheckpointEstimate {
             disk_bytes: part_count * STORED_CHECKPOINT_COUNT * part_bytes
                 + (part_count + 1.0) * slot_count * CATALOG_BYTES_PER_SLOT
                 + result_copy_bytes
-                + spare_bytes
                 + undo_bytes,
             undo_bytes,
             memory_bytes: MEMORY_COPY_COUNT * part_bytes,
@@ -106,9 +99,8 @@ mod tests {
     fn disk_estimate_of_the_fast_clock_counts_the_shards_of_two_checkpoint_spacings() {
         let scenario = parse_scenario("slots = 900\nprotocol.custody_retention_slots = 191").unwrap();
         let config = create_unkeyed_config(&scenario);
-        let [paced_bytes, fast_bytes] = [ClockMode::Paced, ClockMode::Fast].map(|clock| {
-            CheckpointEstimate::new(&scenario, (&config, clock, None), [1.0, 0.0], 2e6, Default::default()).disk_bytes
-        });
+        let [paced_bytes, fast_bytes] = [ClockMode::Paced, ClockMode::Fast]
+            .map(|clock| CheckpointEstimate::new(&scenario, (&config, clock, None), [1.0, 0.0], 2e6).disk_bytes);
         let slot_count = (fast_bytes - paced_bytes) / f64::from(config.get_shard_length(2_000_000));
         assert_eq!(slot_count.round(), 160.0 - 33.0);
     }
@@ -119,13 +111,8 @@ mod tests {
             let text = format!("slots = 40\nvalidators.count = {validator_count}\nbuilders.count = {builder_count}");
             let scenario = parse_scenario(&text).unwrap();
             let config = create_unkeyed_config(&scenario);
-            let estimate = CheckpointEstimate::new(
-                &scenario,
-                (&config, ClockMode::Fast, None),
-                counts.map(f64::from),
-                2e6,
-                Default::default(),
-            );
+            let estimate =
+                CheckpointEstimate::new(&scenario, (&config, ClockMode::Fast, None), counts.map(f64::from), 2e6);
             assert!((measured_bytes..1.5 * measured_bytes).contains(&estimate.disk_bytes), "{}", estimate.disk_bytes);
         }
     }

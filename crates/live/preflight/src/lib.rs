@@ -3,13 +3,11 @@
 mod advice;
 mod cgroup;
 mod checkpoints;
-mod cut_offs;
 mod disk_faults;
 pub mod duration;
 mod hard_links;
 mod memory;
 mod shared_disk;
-mod spare_shards;
 mod threads;
 mod usage;
 
@@ -142,14 +140,14 @@ impl Preflight {
         first_slot: Slot,
         directory: &Path,
     ) -> Result<Preflight> {
-        Preflight::estimate_in_cluster(scenario, nodes, &[], clock, checkpoint_interval, first_slot, directory)
+        Preflight::estimate_in_cluster(scenario, nodes, 0, clock, checkpoint_interval, first_slot, directory)
     }
 
-    /// Like [`Self::estimate`], for one of several hosts. `other_hosts` has the nodes of each of the others.
+    /// Like [`Self::estimate`], for one of several hosts.
     pub fn estimate_in_cluster(
         scenario: &Scenario,
         nodes: &[NodeId],
-        other_hosts: &[Vec<NodeId>],
+        other_host_count: usize,
         clock: ClockMode,
         checkpoint_interval: Option<Duration>,
         first_slot: Slot,
@@ -158,7 +156,7 @@ impl Preflight {
         check_path_encoding(directory)?;
         raise_soft_limits()?;
         let mut workload = HostWorkload::new(scenario, nodes, clock, first_slot)?;
-        workload.set_other_hosts(scenario, nodes, other_hosts);
+        workload.other_host_count = other_host_count;
         if let Ok(layout) = Layout::new(directory) {
             workload.stored_bytes = measure_disk_bytes(layout.get_nodes_directory()) as f64;
             workload.recovery_bytes = measure_disk_bytes(layout.get_hosts_directory()) as f64;
@@ -370,32 +368,23 @@ mod tests {
     }
 
     #[test]
-    fn disk_estimate_includes_the_spare_shards_of_a_host_with_most_of_the_stake() {
+    fn disk_estimate_of_a_host_with_most_of_the_stake_does_not_depend_on_the_other_hosts() {
         let text = "slots = 1000\nvalidators.count = 12\nbuilders.count = 1\npayload.size = \"1MB\"";
         let (scenario, directory) = (parse_scenario(text).unwrap(), tempfile::tempdir().unwrap());
-        let estimate_added_bytes = |hosts: &[std::ops::Range<u32>]| {
-            let hosts = Vec::from_iter(hosts.iter().map(|nodes| Vec::from_iter(nodes.clone().map(NodeId))));
-            let estimate_bytes = |others| {
-                Preflight::estimate_in_cluster(
-                    &scenario,
-                    &hosts[0],
-                    others,
-                    ClockMode::Fast,
-                    None,
-                    Slot(0),
-                    directory.path(),
-                )
-                .unwrap()
-                .get_disk_bytes()
-            };
-            estimate_bytes(&hosts[1..]) - estimate_bytes(&[])
+        let (nodes, path) = (Vec::from_iter((0..10).map(NodeId)), directory.path());
+        let estimate_bytes = |other_host_count| {
+            let result = Preflight::estimate_in_cluster(
+                &scenario,
+                &nodes,
+                other_host_count,
+                ClockMode::Fast,
+                None,
+                Slot(0),
+                path,
+            );
+            result.unwrap().get_disk_bytes()
         };
-        // Four shards rebuild a payload, so two spare ones take 0.5 MB a slot.
-        let added_bytes = [[0..10, 10..11, 11..13], [10..11, 0..10, 11..13], [0..8, 8..10, 10..13]];
-        assert_eq!(added_bytes.map(|hosts| estimate_added_bytes(&hosts) / 100_000_000), [10, 5, 0]);
-        assert_eq!(estimate_added_bytes(&[0..10, 10..13]), 0);
-        // Each of the two large hosts covers the loss of both.
-        assert_eq!(estimate_added_bytes(&[0..5, 5..10, 10..11, 11..13]) / 100_000_000, 15);
+        assert_eq!(estimate_bytes(2), estimate_bytes(0));
     }
 
     #[test]

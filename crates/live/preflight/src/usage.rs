@@ -15,7 +15,6 @@ use super::memory::{MemoryEstimate, estimate_transfer_bytes};
 use crate::checkpoints::{CheckpointEstimate, count_undo_slots};
 use crate::disk_faults::DiskFaults;
 use crate::duration::SlotWork;
-use crate::spare_shards::SpareEstimate;
 use crate::threads::ThreadEstimate;
 
 // Unit costs, measured as described in journal/decisions/supervisor.md.
@@ -51,8 +50,7 @@ pub struct HostWorkload {
     /// Whether `directory` is on a file system whose pages the kernel cannot reclaim.
     pub are_files_in_memory: bool,
     pool_thread_count: f64,
-    other_host_count: usize,
-    spare_shards: SpareEstimate,
+    pub other_host_count: usize,
     pub has_hard_links: bool,
     disk_faults: DiskFaults,
 }
@@ -100,16 +98,9 @@ impl HostWorkload {
             are_files_in_memory: false,
             pool_thread_count,
             other_host_count: 0,
-            spare_shards: SpareEstimate::default(),
             has_hard_links: true,
             disk_faults: DiskFaults::new(scenario, &config, nodes, first_slot),
         })
-    }
-
-    /// `nodes` are this host's, and `other_hosts` has those of each other host.
-    pub fn set_other_hosts(&mut self, scenario: &Scenario, nodes: &[NodeId], other_hosts: &[Vec<NodeId>]) {
-        self.other_host_count = other_hosts.len();
-        self.spare_shards = SpareEstimate::new(scenario, &create_unkeyed_config(scenario), nodes, other_hosts);
     }
 
     /// Returns whether the stores take more space without hard links.
@@ -183,13 +174,7 @@ impl HostWorkload {
         };
         let checkpoints = match clock {
             ClockMode::Wall => CheckpointEstimate::default(),
-            _ => CheckpointEstimate::new(
-                scenario,
-                (&config, clock, self.checkpoint_interval),
-                counts,
-                payload_bytes,
-                self.spare_shards,
-            ),
+            _ => CheckpointEstimate::new(scenario, (&config, clock, self.checkpoint_interval), counts, payload_bytes),
         };
         // What the stores have beyond their estimate may be undo data.
         let existing_recovery_bytes = self.recovery_bytes + (stored_bytes - existing_bytes).min(checkpoints.undo_bytes);

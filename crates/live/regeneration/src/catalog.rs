@@ -1,16 +1,17 @@
 //! What the archives of a host's nodes hold, with each distinct chain entry once.
 
 use crate::entry_file::{EntryFile, Location};
-use crate::spare_files::{SlotShards, SpareFile, list_spare_holders};
 use anyhow::Result;
 use bytes::Bytes;
 use slotsim_state::{ChunkedVec, Environment, Saveable, SavedState};
 use slotsim_store::{ArchiveExtent, CommittedBlock};
-use slotsim_types::{Bitmap, BlockRef, Config, NodeId, Slot};
+use slotsim_types::{Block, BlockRef, Config, NodeId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Copy, Saveable)]
@@ -20,43 +21,65 @@ pub struct Entry {
 }
 
 #[derive(Clone, Copy, Saveable)]
-struct Variant {
-    fingerprint: u64,
+pub struct Variant {
+    pub fingerprint: u64,
     /// `None` in an empty slot.
-    entry: Option<Entry>,
+    pub entry: Option<Entry>,
 }
 
 impl Variant {
-    fn get_hash(&self) -> Option<u64> {
+    pub fn get_hash(&self) -> Option<u64> {
         self.entry.map(|entry| entry.location.hash)
     }
 }
 
+/// Returns the hash and the encoding of a chain entry.
+pub fn hash_block(committed: &CommittedBlock) -> (u64, Vec<u8>) {
+    let bytes = borsh::to_vec(committed).expect("writing to a Vec cannot fail");
+    (xxh3_64(&bytes), bytes)
+}
+
 #[derive(Default, Saveable)]
 pub struct NodeArchive {
+    /// See [`slotsim_store::ChainBounds::base_slot`].
+    pub base_slot: Slot,
     pub tip_slot: Slot,
     pub snapshot_slot: Slot,
     pub missing_slots: BTreeSet<Slot>,
     /// The slots at which the index of the node's variant changes. It is 0 before the first.
-    variant_changes: Vec<(Slot, usize)>,
+    pub variant_changes: Vec<(Slot, usize)>,
 }
 
 impl NodeArchive {
-    fn get_variant_index(&self, slot: Slot) -> usize {
+    pub fn get_variant_index(&self, slot: Slot) -> usize {
         let count = self.variant_changes.partition_point(|change| change.0 <= slot);
         self.variant_changes[..count].last().map_or(0, |change| change.1)
     }
 
-    fn push_variant_index(&mut self, index: usize) {
-        self.tip_slot = self.tip_slot + 1;
-        if index != self.variant_changes.last().map_or(0, |change| change.1) {
-            self.variant_changes.push((self.tip_slot, index));
+    /// Iterates over the ranges of slots up to the tip in which the index of the node's variant is constant, with that index.
+    pub fn iter_variant_runs(&self) -> impl Iterator<Item = (RangeInclusive<Slot>, usize)> {
+        let starts = [(Slot::GENESIS, 0)].into_iter().chain(self.variant_changes.iter().copied());
+        let last_slots = self.variant_changes.iter().map(|change| change.0 - 1).chain([self.tip_slot]);
+        starts.zip(last_slots).map(|((first_slot, index), last_slot)| (first_slot..=last_slot, index))
+    }
+
+    /// Appends the variants with `index` up to `last_slot`.
+    pub fn extend_chain(&mut self, last_slot: Slot, index: usize) {
+        if last_slot > self.tip_slot && index != self.variant_changes.last().map_or(0, |change| change.1) {
+            self.variant_changes.push((self.tip_slot + 1, index));
         }
+        self.tip_slot = last_slot;
+    }
+
+    pub fn get_extent(&self) -> ArchiveExtent {
+        let missing_slots = self.missing_slots.iter().copied().collect();
+        ArchiveExtent { tip_slot: self.tip_slot, snapshot_slot: self.snapshot_slot, missing_slots }
     }
 
     /// `extent.tip_slot` must not exceed the present tip.
     pub fn set_extent(&mut self, extent: ArchiveExtent) {
         (self.tip_slot, self.snapshot_slot) = (extent.tip_slot, extent.snapshot_slot);
+        self.base_slot = self.base_slot.min(extent.tip_slot);
         self.missing_slots = extent.missing_slots.into_iter().collect();
         self.variant_changes.retain(|change| change.0 <= extent.tip_slot);
     }
@@ -66,13 +89,17 @@ impl NodeArchive {
 #[derive(Default, Saveable)]
 pub struct CatalogIndex {
     /// By slot, the distinct entries that nodes have committed.
-    variants: ChunkedVec<Vec<Variant>>,
+    pub variants: ChunkedVec<Vec<Variant>>,
     pub nodes: BTreeMap<NodeId, NodeArchive>,
 }
 
 impl CatalogIndex {
     pub fn get_tip_slot(&self, node: NodeId) -> Slot {
         self.nodes.get(&node).map_or(Slot::GENESIS, |archive| archive.tip_slot)
+    }
+
+    pub fn get_base_slot(&self, node: NodeId) -> Slot {
+        self.nodes.get(&node).map_or(Slot::GENESIS, |archive| archive.base_slot)
     }
 
     /// Iterates over the blocks of `node` from `first_slot` on.
@@ -91,27 +118,6 @@ impl CatalogIndex {
         let ((block_slot, entry), (_, child)) = (entries.next()?, entries.next()?);
         let is_in_custody = slot >= config.get_custody_start(archive.tip_slot, archive.snapshot_slot);
         (block_slot == slot && child.is_parent_proven && is_in_custody).then_some(entry)
-    }
-
-    /// Returns for each slot up to `last_slot` the stake of those `validators` that have saved it and do not lack its shard.
-    pub fn sum_held_stake(&self, config: &Config, validators: &Bitmap, last_slot: Slot) -> Vec<usize> {
-        let mut stakes = vec![0; last_slot.0 as usize + 1];
-        let validators = self.nodes.iter().filter(|(node, _)| validators.contains(**node));
-        for (&node, archive) in validators.clone().filter(|(_, archive)| archive.tip_slot > Slot::GENESIS) {
-            stakes[last_slot.min(archive.tip_slot - 1).0 as usize] += config.get_stake(node);
-        }
-        (1..stakes.len()).rev().for_each(|index| stakes[index - 1] += stakes[index]);
-        for (&node, archive) in validators {
-            let missing_slots = archive.missing_slots.range(..archive.tip_slot.min(last_slot + 1));
-            missing_slots.for_each(|slot| stakes[slot.0 as usize] -= config.get_stake(node));
-        }
-        stakes
-    }
-
-    /// Returns the slots of which any node holds a shard, with their blocks.
-    pub fn list_held_entries(&self, config: &Config) -> Vec<(Slot, Entry)> {
-        let find_entry = |slot| Some((slot, self.nodes.keys().find_map(|&it| self.find_held_entry(config, it, slot))?));
-        (0..self.variants.len() as u64).map(Slot).filter_map(find_entry).collect()
     }
 }
 
@@ -139,20 +145,28 @@ impl Catalog {
         variants.len() - 1
     }
 
+    /// Returns the index of the variant of `slot` with `committed`, and adds it if it is new.
+    pub fn insert_variant(&mut self, slot: Slot, fingerprint: u64, committed: Option<&CommittedBlock>) -> usize {
+        let encoded = committed.map(hash_block);
+        self.find_variant(slot, fingerprint, encoded.as_ref().map(|it| it.0)).unwrap_or_else(|| {
+            let entry = committed.zip(encoded).map(|(committed, (_, bytes))| Entry {
+                location: self.file.append_entry(&bytes),
+                is_parent_proven: committed.block.parent_proof.is_some(),
+            });
+            self.add_variant(slot, Variant { fingerprint, entry })
+        })
+    }
+
     /// Appends `committed` to the chain of `node`. Returns false unless it is a child of the tip.
     pub fn append_block(&mut self, node: NodeId, committed: &CommittedBlock) -> bool {
-        let (block, bytes) = (&committed.block, borsh::to_vec(committed).expect("writing to a Vec cannot fail"));
+        let block = &committed.block;
         if self.index.get_tip_slot(node) != block.get_parent().slot {
             return false;
         }
         for slot in (block.get_parent().slot.0 + 1..=block.slot.0).map(Slot) {
-            let (fingerprint, hash) = (committed.get_fingerprint(slot), (slot == block.slot).then(|| xxh3_64(&bytes)));
-            let index = self.find_variant(slot, fingerprint, hash).unwrap_or_else(|| {
-                let is_parent_proven = block.parent_proof.is_some();
-                let entry = hash.map(|_| Entry { location: self.file.append_entry(&bytes), is_parent_proven });
-                self.add_variant(slot, Variant { fingerprint, entry })
-            });
-            self.index.nodes.entry(node).or_default().push_variant_index(index);
+            let own_block = (slot == block.slot).then_some(committed);
+            let index = self.insert_variant(slot, committed.get_fingerprint(slot), own_block);
+            self.index.nodes.entry(node).or_default().extend_chain(slot, index);
         }
         true
     }
@@ -167,9 +181,14 @@ impl Catalog {
         entries.take(limit).map(|(_, entry)| self.file.read_entry(entry.location)).collect()
     }
 
+    /// Returns the first block of `node` at or above `first_slot`.
+    pub fn find_block(&mut self, node: NodeId, first_slot: Slot) -> io::Result<Option<Arc<Block>>> {
+        let entry = self.index.iter_entries(node, first_slot).next();
+        entry.map(|(_, entry)| Ok(self.read_block(entry)?.block)).transpose()
+    }
+
     pub fn read_tip(&mut self, node: NodeId) -> io::Result<Option<BlockRef>> {
-        let tip = self.index.iter_entries(node, self.index.get_tip_slot(node)).next();
-        tip.map(|(_, entry)| Ok(self.read_block(entry)?.block.get_ref())).transpose()
+        Ok(self.find_block(node, self.index.get_tip_slot(node))?.map(|block| block.get_ref()))
     }
 
     /// Adds the archives of `source`. `read_entry` reads from its file the entries that this catalog lacks.
@@ -190,7 +209,7 @@ impl Catalog {
                 indices.push(index.unwrap_or_else(|| self.add_variant(slot, variant)));
             }
             for (_, old, new) in archives.iter_mut().filter(|(_, old, _)| slot <= old.tip_slot) {
-                new.push_variant_index(indices[old.get_variant_index(slot)]);
+                new.extend_chain(slot, indices[old.get_variant_index(slot)]);
             }
         }
         for (node, old, new) in archives {
@@ -208,12 +227,11 @@ impl Catalog {
             file_name: self.file.name.clone(),
             file_length,
             file_hash: self.file.hasher.digest(),
-            spare_files: Vec::new(),
         })
     }
 }
 
-/// A host's catalog at a checkpoint, which must also hold the files of [`SavedCatalog::list_file_lengths`].
+/// A host's catalog at a checkpoint, which must also hold the file of [`SavedCatalog::get_file_length`].
 #[derive(Clone, Saveable)]
 pub struct SavedCatalog {
     root: Bytes,
@@ -221,7 +239,6 @@ pub struct SavedCatalog {
     pub(crate) file_name: String,
     pub(crate) file_length: u64,
     pub(crate) file_hash: u64,
-    pub(crate) spare_files: Vec<SpareFile>,
 }
 
 impl SavedCatalog {
@@ -230,30 +247,8 @@ impl SavedCatalog {
         (self.file_name.clone(), self.file_length)
     }
 
-    /// Returns that file, and the files of the spare shards.
-    pub fn list_file_lengths(&self) -> Vec<(String, u64)> {
-        let spare_files = self.spare_files.iter().map(|file| (file.get_name(), file.length));
-        [self.get_file_length()].into_iter().chain(spare_files).collect()
-    }
-
     pub(crate) fn load_index(&self) -> Result<CatalogIndex> {
         let state = SavedState { root: self.root.clone(), shared_values: self.shared_values.clone() };
         Ok(state.load_root(&Environment::default())?)
-    }
-
-    /// Returns the slots of which any of the lost `nodes` holds a shard, and those with spare shards.
-    pub fn list_held_slots(&self, config: &Config, nodes: &Bitmap) -> Result<Vec<(Slot, SlotShards)>> {
-        let mut index = self.load_index()?;
-        // A host imports only the parts from which it takes nodes.
-        let spare_holders = list_spare_holders(if index.nodes.is_empty() { &[] } else { &self.spare_files });
-        let create_entry = |(slot, spare_holders)| (slot, SlotShards { spare_holders, needs_decoding: false });
-        let mut slots = BTreeMap::from_iter(spare_holders.into_iter().map(create_entry));
-        index.nodes.retain(|&node, _| nodes.contains(node));
-        for (slot, _) in index.list_held_entries(config) {
-            let shards = slots.entry(slot).or_default();
-            let mut nodes = index.nodes.keys().filter(|&&node| !shards.spare_holders.contains(node));
-            shards.needs_decoding = nodes.any(|&node| index.find_held_entry(config, node, slot).is_some());
-        }
-        Ok(slots.into_iter().collect())
     }
 }

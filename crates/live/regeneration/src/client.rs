@@ -2,13 +2,13 @@
 
 use crate::damage_flags::read_damage_flag;
 use crate::messages::{
-    DAMAGE_FILE_NAME, DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, Query, REPORT_SOCKET_NAME,
-    SHARD_TIMEOUT,
+    DAMAGE_FILE_NAME, DIRECTORY_NAME, FINGERPRINT_FILE_NAME, LackingShards, QUERY_SOCKET_NAME, Query,
+    REPORT_SOCKET_NAME, SHARD_TIMEOUT,
 };
 use borsh::BorshDeserialize;
 use slotsim_files::SocketDirectory;
-use slotsim_store::{ArchiveBackup, ArchiveExtent, ArchiveReport, BackupLink, CommittedBlock};
-use slotsim_types::{Bitmap, BlockRef, Fragment, NodeId, PayloadId, Slot};
+use slotsim_store::{ArchiveBackup, ArchiveExtent, ArchiveReport, BackupLink, ChainBounds, CommittedBlock};
+use slotsim_types::{Bitmap, Fragment, NodeId, PayloadId, Slot};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
@@ -17,7 +17,10 @@ use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+/// The least time between two queries of a node for one shard. It is about the time in which a payload is generated.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub struct RegenerationClient {
@@ -44,13 +47,19 @@ impl RegenerationClient {
         BackupLink::connect(Arc::new(NodeBackup { client: self, node }))
     }
 
-    /// Returns those of `validators`, whose files seem to lack their shard of `payload`, that get it back from a rebuild.
-    pub fn filter_holders(&self, validators: Bitmap, payload: PayloadId) -> io::Result<Bitmap> {
-        self.send_query(&Query::Holders(validators, payload))
+    /// Returns which of `validators`, whose files seem to lack their shard of `payload`, hold it in the model. It also declares
+    /// that the payloads up to `audited_slot` have had their first audit.
+    pub fn report_lacking_shards(
+        &self,
+        validators: Bitmap,
+        payload: PayloadId,
+        audited_slot: Slot,
+    ) -> io::Result<LackingShards> {
+        self.send_query(&Query::LackingShards { validators, payload, audited_slot })
     }
 
-    /// Like [`RegenerationClient::filter_holders`], but it returns only the validators whose shards it has rebuilt.
-    pub fn restore_shards(&self, validators: Bitmap, payload: PayloadId) -> io::Result<Bitmap> {
+    /// Returns once the files of `validators` have their [regenerable](LackingShards::regenerable) shards of `payload`.
+    pub fn restore_shards(&self, validators: Bitmap, payload: PayloadId) -> io::Result<()> {
         self.send_query(&Query::RestoreShards(validators, payload))
     }
 
@@ -64,7 +73,7 @@ impl RegenerationClient {
         self.send_query(&Query::DamagedNodes)
     }
 
-    pub(crate) fn send_query<T: BorshDeserialize>(&self, query: &Query) -> io::Result<T> {
+    fn send_query<T: BorshDeserialize>(&self, query: &Query) -> io::Result<T> {
         let stream = self.directory.read_unlinked_path(QUERY_SOCKET_NAME).and_then(UnixStream::connect);
         let (mut stream, mut response) = (stream.map_err(add_file_name(QUERY_SOCKET_NAME))?, Vec::new());
         // The service ends the wait itself. A timeout near its own would fill its backlog with abandoned queries.
@@ -104,8 +113,8 @@ impl ArchiveBackup for NodeBackup {
         self.client.send_query(&Query::SetExtent(self.node, extent))
     }
 
-    fn fetch_tip(&self) -> io::Result<Option<BlockRef>> {
-        self.client.send_query(&Query::Tip(self.node))
+    fn fetch_bounds(&self) -> io::Result<ChainBounds> {
+        self.client.send_query(&Query::Bounds(self.node))
     }
 
     fn read_fingerprint(&self, slot: Slot) -> Option<u64> {
@@ -119,12 +128,8 @@ impl ArchiveBackup for NodeBackup {
         blocks.iter().map(|bytes| borsh::from_slice(bytes)).collect()
     }
 
-    fn are_shards_retained(&self, first_slot: Slot, last_slot: Slot) -> io::Result<bool> {
-        self.client.send_query(&Query::AreShardsRetained(first_slot, last_slot))
-    }
-
     fn fetch_shard(&self, payload: PayloadId) -> io::Result<Option<Fragment>> {
-        let retry_time = Instant::now() + SHARD_TIMEOUT / 2;
+        let retry_time = Instant::now() + MIN_RETRY_INTERVAL;
         let response: Option<_> = self.client.send_query(&Query::Shard(self.node, payload))?;
         response.ok_or_else(|| {
             // The node asks again at once.

@@ -1,4 +1,4 @@
-//! The file that shows which of a host's stores have suspected or known damage that is not rebuilt yet.
+//! The file that shows which of a host's stores have suspected or known damage that is not repaired yet.
 //!
 //! It has one byte for each node. A node's API reads it for each status request, so an answer never waits for the regenerator.
 

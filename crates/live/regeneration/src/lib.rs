@@ -1,40 +1,39 @@
-//! Rebuilds the archives of lost or damaged stores outside the model, so that no node sees the loss.
+//! Computes old blocks and shards again for the stores whose files lack them, outside the model, so that no node sees the loss.
 //!
-//! Nodes hold the same blocks with different certificates, so no peer can supply a node's chain. Each host therefore keeps a
-//! *catalog*: every distinct chain entry of its nodes, and which entries and shards each node holds. A checkpoint includes it.
-//! Shards are decoded from the files of the other validators, whether those are up or down. If the other hosts have too
-//! few shards of a payload, a host adds *spare shards* from its own stores to its checkpoint.
+//! Each host keeps a *catalog*: every distinct chain entry of its nodes, and which entries and shards each node holds in the
+//! model. A checkpoint includes it. A payload follows from that chain and the input log, so no other store is read.
+//! `docs/internals/regeneration.md` has the rules.
 //!
-//! - [`Regenerator`] runs in a host's agent. It keeps the catalog, answers reads, and writes the files in the background.
+//! - [`Regenerator`] runs in a host's agent. It keeps the catalog, answers reads, and restores the files in the background.
 //! - [`RegenerationClient`] connects a node's store, or the checker's audit, to it.
-//! - [`HostStores`] answers the [`HostRequest`]s of other hosts and of [`check_shard_counts`].
+//! - [`Holdings`] are a catalog as plain data, from which the stores of a segment start.
 
 #![forbid(unsafe_code)]
 
 mod catalog;
 mod client;
-mod count;
 mod damage_flags;
-mod decoder;
 mod demand;
 mod entry_file;
-mod host_files;
-mod hosts;
+mod generator;
+mod holdings;
+mod host_stores;
+mod logged_transfers;
 mod marker;
 mod messages;
 mod regenerator;
-mod retention;
 mod service;
 mod shared;
-mod spare_files;
-mod spare_selection;
+mod state_cache;
 mod writer;
 
 pub use catalog::SavedCatalog;
 pub use client::RegenerationClient;
-pub use count::{check_rebuild_counts, check_shard_counts, list_unexpired_slots};
-pub use host_files::{HostRequest, HostStores, ShardSources};
-pub use hosts::{Hosts, ShardShortage};
+pub use generator::UnknownRecipe;
+pub use holdings::{Holdings, NodeHoldings};
+pub use host_stores::HostStores;
 pub use marker::{is_unrebuilt, mark_unrebuilt};
+pub use messages::LackingShards;
 pub use regenerator::{CatalogPart, Regenerator};
-pub use spare_files::SlotShards;
+pub use slotsim_recording::RegenerationCounts;
+pub use state_cache::{STATE_INTERVAL_SLOTS, StateSource};

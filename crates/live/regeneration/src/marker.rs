@@ -1,4 +1,4 @@
-//! The empty file that marks a store whose archive is not rebuilt yet.
+//! The empty file that marks a store whose archive is not regenerated yet.
 
 use slotsim_files::{Durability, replace_file};
 use std::path::{Path, PathBuf};

@@ -22,26 +22,28 @@ pub const SHARD_TIMEOUT: Duration = Duration::from_millis(200);
 pub enum Query {
     /// Returns `()`.
     SetExtent(NodeId, ArchiveExtent),
-    /// Returns an `Option<BlockRef>`.
-    Tip(NodeId),
+    /// Returns the `ChainBounds`.
+    Bounds(NodeId),
     /// Returns a `Vec<Vec<u8>>` of encoded `CommittedBlock`s from this slot on.
     Blocks(NodeId, Slot),
-    /// Returns an `Option<Option<Fragment>>`, which is `None` if the shard cannot be decoded yet.
+    /// Returns an `Option<Option<Fragment>>`, which is `None` if the shard is not generated yet.
     Shard(NodeId, PayloadId),
-    /// Returns a `Bitmap` of those validators that hold their shard although their files seem to lack it.
-    Holders(Bitmap, PayloadId),
-    /// Like `Holders`, after it has rebuilt their shards. It returns none if too few shards remain for that.
+    /// Returns the [`LackingShards`] of the validators whose files seem to lack their shard of `payload`. The payloads up to
+    /// `audited_slot` have had their first audit.
+    LackingShards { validators: Bitmap, payload: PayloadId, audited_slot: Slot },
+    /// Returns `()` once the files of the validators have the audited shards of the payload that they hold.
     RestoreShards(Bitmap, PayloadId),
     /// Returns a `bool`.
     IsReplaying,
     /// Returns a `Bitmap`.
     DamagedNodes,
-    /// Returns the host's `CustodyWindows`.
-    CustodyWindows,
-    /// Returns a `bool` for the slots from the first to the second.
-    AreShardsRetained(Slot, Slot),
-    /// Returns a `Vec<usize>` with the stake of the host's validators that hold a shard of each slot up to `last_slot`.
-    HeldStake { last_slot: Slot, skips_unrebuilt: bool },
-    /// Returns a `Vec<Fragment>`. It fails unless these are the host's nodes.
-    SpareShards(Bitmap, PayloadId),
+}
+
+/// The validators that hold their shard of a payload in the model, although their files lack it.
+#[derive(Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct LackingShards {
+    /// The first audit of the payload stands, and the host restores their files.
+    pub regenerable: Bitmap,
+    /// The payload has had no audit, so only a replay may write their shards again.
+    pub unaudited: Bitmap,
 }

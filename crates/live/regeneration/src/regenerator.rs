@@ -2,25 +2,27 @@
 
 use crate::catalog::{Catalog, CatalogIndex, SavedCatalog};
 use crate::damage_flags::DamageFlags;
-use crate::decoder::Decoder;
 use crate::entry_file::{EntryFile, PrefixHasher};
-use crate::host_files::HostStores;
-use crate::hosts::Hosts;
+use crate::generator::{Generator, UnknownRecipe};
+use crate::holdings::{Holdings, export_chain, export_holdings, import_holdings};
+use crate::host_stores::HostStores;
 use crate::messages::{DAMAGE_FILE_NAME, DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
-use crate::service::{poll_custody_windows, receive_reports, serve_queries};
+use crate::service::{receive_reports, serve_queries};
 use crate::shared::{Backlog, Shared, State};
-use crate::spare_files::SpareFiles;
-use crate::spare_selection::update_spare_files;
+use crate::state_cache::StateSource;
 use crate::writer::run_writer;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_backend::RealBackend;
 use slotsim_files::SocketDirectory;
-use slotsim_types::{NodeId, ProtocolTime, Slot};
+use slotsim_recording::RegenerationCounts;
+use slotsim_store::{ArchiveReport, CommittedBlock};
+use slotsim_types::{NodeId, Slot};
 use std::os::unix::net::{UnixDatagram, UnixListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -36,10 +38,8 @@ pub struct CatalogPart<'a> {
 /// Its threads run until the process ends.
 pub struct Regenerator {
     shared: Arc<Shared>,
-    backend: Arc<RealBackend>,
     run_directory: PathBuf,
     catalog_hasher: Mutex<PrefixHasher>,
-    spare_files: Arc<SpareFiles>,
 }
 
 /// The name differs in each `epoch`, because a checkpoint's encoder remembers the hashes of a file by its name.
@@ -48,9 +48,9 @@ fn create_entry_file(run_directory: &Path, epoch: u64) -> io::Result<EntryFile> 
 }
 
 impl Regenerator {
-    /// Starts with an empty catalog. `files` are the stores of this host.
-    pub fn start(files: HostStores, backend: Arc<RealBackend>) -> io::Result<Regenerator> {
-        let run_directory = &files.run_directory.clone();
+    /// Starts with an empty catalog.
+    pub fn start(stores: HostStores, backend: Arc<RealBackend>) -> io::Result<Regenerator> {
+        let run_directory = &stores.run_directory.clone();
         let directory = SocketDirectory::create(&run_directory.join(DIRECTORY_NAME))?;
         let listener = directory.bind_unlinked(QUERY_SOCKET_NAME, UnixListener::bind)?;
         let reports = directory.bind_unlinked(REPORT_SOCKET_NAME, UnixDatagram::bind)?;
@@ -59,33 +59,60 @@ impl Regenerator {
         let fingerprints = fs::File::create(run_directory.join(DIRECTORY_NAME).join(FINGERPRINT_FILE_NAME))?;
         let file = create_entry_file(run_directory, 0)?;
         let damage_path = run_directory.join(DIRECTORY_NAME).join(DAMAGE_FILE_NAME);
-        let damage_flags = DamageFlags::create(&damage_path, files.config.get_node_count())?;
+        let damage_flags = DamageFlags::create(&damage_path, stores.config.get_node_count())?;
+        let state_file = tempfile::tempfile_in(run_directory.join(DIRECTORY_NAME))?;
         let shared = Arc::new(Shared {
-            files,
-            demand: Default::default(),
+            generator: Generator::new(stores.config.clone(), backend, stores.input_log_path.as_deref(), state_file),
+            stores,
+            payloads: Default::default(),
             reports,
             state: State::new(Catalog { index: CatalogIndex::default(), file, fingerprints }, damage_flags).into(),
             backlog_condition: Default::default(),
             write_lock: Default::default(),
         });
-        let create_thread = |name: &str| thread::Builder::new().name(format!("rebuild-{name}"));
-        let [receiver, server, writer, poller] = [(); 4].map(|()| shared.clone());
+        let create_thread = |name: &str| thread::Builder::new().name(format!("regen-{name}"));
+        let [receiver, server, writer] = [(); 3].map(|()| shared.clone());
         create_thread("reports").spawn(move || receive_reports(&receiver))?;
-        let runtime =
-            tokio::runtime::Builder::new_current_thread().enable_all().thread_name("rebuild-answer").build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name("regen-answer").build()?;
         let listener = runtime.block_on(async { tokio::net::UnixListener::from_std(listener) })?;
         create_thread("queries").spawn(move || runtime.block_on(serve_queries(server, listener)))?;
         create_thread("writer").spawn(move || run_writer(&writer))?;
-        if shared.files.config.custody_retention_slots.is_some() {
-            create_thread("windows").spawn(move || poll_custody_windows(&poller))?;
-        }
-        let (catalog_hasher, spare_files) = (Mutex::default(), Arc::new(SpareFiles::new(run_directory)));
-        Ok(Regenerator { shared, backend, run_directory: run_directory.into(), catalog_hasher, spare_files })
+        Ok(Regenerator { shared, run_directory: run_directory.into(), catalog_hasher: Mutex::default() })
+    }
+
+    /// Replaces the catalog, before the nodes of `holdings` open stores that have nothing up to their tips. The slots of `chain`
+    /// increase, and may pass those tips.
+    pub fn load_holdings(
+        &self,
+        chain: &[CommittedBlock],
+        holdings: &Holdings,
+        states: Option<StateSource>,
+    ) -> Result<()> {
+        *self.shared.generator.states.source.lock() = states;
+        let mut state = self.shared.start_epoch();
+        self.reset_state(&mut state, &[])?;
+        state.is_replaying = false;
+        import_holdings(&mut state.catalog, chain, holdings)
+    }
+
+    /// Returns the blocks above `after_slot` on the chain with the highest tip, each with the certificates that most nodes have.
+    pub fn read_chain(&self, after_slot: Slot) -> Result<Vec<CommittedBlock>> {
+        Ok(export_chain(&mut self.shared.lock_state().catalog, after_slot)?)
+    }
+
+    /// Returns what each node holds, relative to `chain`.
+    pub fn read_holdings(&self, chain: &[CommittedBlock]) -> Result<Holdings> {
+        Ok(export_holdings(&mut self.shared.lock_state().catalog, chain)?)
+    }
+
+    /// Returns the shards that this regenerator has supplied.
+    pub fn get_counts(&self) -> RegenerationCounts {
+        self.shared.lock_state().counts
     }
 
     /// Replaces the catalog by what the stores of `nodes` hold, which restart from their disks.
-    pub fn restart_from_stores(&self, hosts: Arc<dyn Hosts>, nodes: &[NodeId]) -> Result<()> {
-        self.reset_state(&mut self.shared.start_epoch(), hosts, nodes)?;
+    pub fn restart_from_stores(&self, nodes: &[NodeId]) -> Result<()> {
+        self.reset_state(&mut self.shared.start_epoch(), nodes)?;
         nodes.par_iter().for_each(|&node| {
             // A node fails by itself if its store is unreadable.
             _ = self.import_store(node);
@@ -98,24 +125,23 @@ impl Regenerator {
     }
 
     fn import_store(&self, node: NodeId) -> Result<()> {
-        let Shared { files, .. } = &*self.shared;
+        let Shared { stores, .. } = &*self.shared;
         let slots = Vec::from_iter((0..self.shared.import_chain(node, Slot(u64::MAX))?.0).map(Slot));
-        let flags = files.open_archive(node).read_shard_index(&slots)?;
-        let snapshot_slot = files.open_archive(node).read_snapshot_slot()?;
+        let flags = stores.open_archive(node).read_shard_index(&slots)?;
+        let snapshot_slot = stores.open_archive(node).read_snapshot_slot()?;
         let index = &mut self.shared.lock_state().catalog.index;
         index.nodes.entry(node).or_default().snapshot_slot = snapshot_slot;
         let is_missing =
-            |&slot: &Slot| !flags[slot.0 as usize] && index.find_held_entry(&files.config, node, slot).is_some();
+            |&slot: &Slot| !flags[slot.0 as usize] && index.find_held_entry(&stores.config, node, slot).is_some();
         let missing_slots = slots.into_iter().filter(is_missing).collect();
         index.nodes.entry(node).or_default().missing_slots = missing_slots;
         Ok(())
     }
 
     /// Gives each of `nodes` an empty archive, and forgets the other nodes.
-    fn reset_state(&self, state: &mut State, hosts: Arc<dyn Hosts>, nodes: &[NodeId]) -> io::Result<()> {
-        (state.backlog, state.shortage, state.wait_cause, state.is_replaying) = (Backlog::default(), None, None, true);
-        let (config, spare_files) = (self.shared.files.config.clone(), self.spare_files.clone());
-        state.decoder = Some(Decoder { config, backend: self.backend.clone(), hosts, spare_files });
+    fn reset_state(&self, state: &mut State, nodes: &[NodeId]) -> io::Result<()> {
+        (state.backlog, state.failure, state.wait_cause, state.is_replaying) = (Backlog::default(), None, None, true);
+        state.lost_nodes.clear();
         if state.catalog.file.is_damaged {
             state.catalog.file = create_entry_file(&self.run_directory, state.epoch)?;
             state.catalog.index = CatalogIndex::default();
@@ -125,28 +151,9 @@ impl Regenerator {
         Ok(())
     }
 
-    /// The clock must hold at the checkpoint's `time`.
-    pub fn save_catalog(&self, time: ProtocolTime) -> io::Result<SavedCatalog> {
-        let State { catalog, retention, .. } = &mut *self.shared.lock_state();
-        retention.add_checkpoint(time, &self.shared.files.config, &catalog.index);
-        catalog.save_state()
-    }
-
-    /// Adds to `catalog` the shards that a rebuild of this host's stores would not find on the other hosts. Returns false
-    /// if the previous checkpoint must stay in use while [`Regenerator::are_shards_needed`].
-    pub fn add_spare_shards(&self, catalog: &mut SavedCatalog) -> Result<bool> {
-        let files = update_spare_files(&self.shared, &self.spare_files, &catalog.load_index()?)?;
-        Ok(files.map(|files| catalog.spare_files = files).is_some())
-    }
-
-    /// Makes the next [`Regenerator::add_spare_shards`] verify every spare file, because a checkpoint will hash or copy them again.
-    pub fn request_spare_scrub(&self) {
-        self.spare_files.request_full_scrub();
-    }
-
-    /// Lets retention delete the shards that only a replay from before `oldest_time` would need.
-    pub fn discard_checkpoints(&self, oldest_time: ProtocolTime) {
-        self.shared.lock_state().retention.discard_checkpoints(oldest_time);
+    /// The clock must hold.
+    pub fn save_catalog(&self) -> io::Result<SavedCatalog> {
+        self.shared.lock_state().catalog.save_state()
     }
 
     /// Fails unless the file of `catalog` is intact from `first_offset` on. Call it after the checkpoint has hashed that file.
@@ -167,11 +174,11 @@ impl Regenerator {
 
     /// Rewinds the catalog to the checkpoint of `parts`, or to genesis if there are none. No store is written until
     /// [`Regenerator::finish_replay`]. `nodes` are all that the host runs from now on.
-    pub fn start_replay(&self, hosts: Arc<dyn Hosts>, nodes: &[NodeId], parts: &[CatalogPart]) -> Result<()> {
+    pub fn start_replay(&self, nodes: &[NodeId], parts: &[CatalogPart]) -> Result<()> {
         let (mut state, mut node_count) = (self.shared.start_epoch(), 0);
         let mut backlog = std::mem::take(&mut state.backlog);
         backlog.retain_nodes(|node| state.damage_flags.nodes.contains(node) && nodes.contains(node));
-        self.reset_state(&mut state, hosts, nodes)?;
+        self.reset_state(&mut state, nodes)?;
         state.backlog = backlog;
         let import_directory = self.run_directory.join(DIRECTORY_NAME).join("import");
         for CatalogPart { catalog, restore_files } in parts {
@@ -186,13 +193,11 @@ impl Regenerator {
             state.catalog.import_archives(index, |location| {
                 if let Some(file) = &mut file { file } else { file.insert(open_file()?) }.read_entry(location)
             })?;
-            self.spare_files.import_files(&catalog.spare_files, &import_directory, restore_files)?;
             fs::remove_dir_all(&import_directory)?;
         }
-        // Any checkpoint that completes from now on replaces this one.
-        let State { catalog, retention, checkpoint_tips, .. } = &mut *state;
-        retention.add_checkpoint(ProtocolTime::ZERO, &self.shared.files.config, &catalog.index);
-        *checkpoint_tips = nodes.iter().map(|&node| (node, catalog.index.get_tip_slot(node))).collect();
+        // A checkpoint is complete only once the checker has passed its time, and so has audited what any node had saved.
+        let tip_slot = nodes.iter().map(|&node| state.catalog.index.get_tip_slot(node)).max().unwrap_or_default();
+        state.audited_slot = state.audited_slot.max(tip_slot - 1);
         ensure!(
             parts.is_empty() || node_count == nodes.len(),
             "the checkpoint describes the archives of {node_count} of the host's {} nodes",
@@ -204,16 +209,21 @@ impl Regenerator {
     /// Starts to write the [unrebuilt](crate::mark_unrebuilt) stores. Every node must have finished its replay.
     pub fn finish_replay(&self) {
         let state = &mut *self.shared.lock_state();
-        (state.is_replaying, state.backlog.has_unconfirmed_hosts) = (false, true);
-        for (&node, archive) in state.catalog.index.nodes.iter().filter(|it| self.shared.files.is_unrebuilt(*it.0)) {
+        state.is_replaying = false;
+        for (&node, archive) in state.catalog.index.nodes.iter().filter(|it| self.shared.stores.is_unrebuilt(*it.0)) {
             state.backlog.add_slots(node, 0..archive.tip_slot.0 + 1);
+            state.lost_nodes.insert(node);
+        }
+        // The replay has written them again.
+        for (slot, node) in std::mem::take(&mut state.backlog.unaudited_shards) {
+            state.apply_report(node, ArchiveReport::Suspect(slot));
         }
         self.shared.backlog_condition.notify_one();
     }
 
     /// Like [`Regenerator::finish_replay`] directly after [`Regenerator::start_replay`], for nodes that are down and do not replay.
     /// Their stores must have everything that follows the checkpoint.
-    pub fn rebuild_from_checkpoint(&self) {
+    pub fn regenerate_from_checkpoint(&self) {
         self.shared.lock_state().detached_nodes.clear();
         self.finish_replay();
     }
@@ -229,12 +239,12 @@ impl Regenerator {
         !state.is_replaying && !state.backlog.has_writes()
     }
 
-    /// Returns whether the store of `node` still has to be rebuilt. It reads no file.
+    /// Returns whether the store of `node` still has to be restored. It reads no file.
     pub fn is_store_incomplete(&self, node: NodeId) -> bool {
         self.shared.lock_state().backlog.incomplete_nodes.contains(&node)
     }
 
-    /// Returns once the rebuild is complete, or a step of it has failed.
+    /// Returns once the stores are complete, or a step has failed.
     pub fn wait_for_writes(&self) {
         let is_writing =
             |state: &State| !state.is_replaying && state.backlog.has_writes() && state.wait_cause.is_none();
@@ -243,31 +253,27 @@ impl Regenerator {
         }
     }
 
-    /// Returns whether any host may still need this host's shards. Until then, neither a fault nor retention may delete any.
-    pub fn are_shards_needed(&self) -> bool {
+    /// Returns whether a fault may damage the store of `node`. Its undo data would lack what is not restored yet.
+    pub fn can_damage_store(&self, node: NodeId) -> bool {
         let state = self.shared.lock_state();
-        state.is_replaying || state.backlog.has_unconfirmed_hosts
+        !state.is_replaying && !state.backlog.incomplete_nodes.contains(&node)
     }
 
-    /// Describes the rebuild for which a read or a disk fault may be waiting.
+    /// Describes the regeneration for which a read or a disk fault may be waiting.
     pub fn get_wait_cause(&self) -> Option<String> {
         let state = self.shared.lock_state();
-        let cause = state.wait_cause.as_ref().map(|cause| format!("the rebuild of stores ({cause})"));
-        cause.or_else(|| (!state.backlog.ranges.is_empty()).then(|| "the rebuild of stores".into()))
+        let cause = state.wait_cause.as_ref().map(|cause| format!("the regeneration of stores ({cause})"));
+        cause.or_else(|| (!state.backlog.ranges.is_empty()).then(|| "the regeneration of stores".into()))
     }
 
-    /// Returns a number that increases while the rebuild makes progress.
+    /// Returns a number that increases while a regeneration makes progress.
     pub fn get_step_count(&self) -> u64 {
-        self.shared.lock_state().step_count
+        self.shared.lock_state().step_count + self.shared.generator.step_count.load(Ordering::Relaxed)
     }
 
-    /// Fails if too few shards remain for a rebuild.
-    pub fn check_shards(&self) -> Result<()> {
-        self.shared
-            .lock_state()
-            .shortage
-            .map_or(Ok(()), Err)
-            .context("a lost or damaged store cannot be rebuilt until the files of more validators are restored")
+    /// Fails if a payload that a store lacks cannot be generated.
+    pub fn check_recipes(&self) -> Result<(), UnknownRecipe> {
+        self.shared.lock_state().failure.map_or(Ok(()), Err)
     }
 
     /// Returns the nodes whose files were found damaged since the previous call.

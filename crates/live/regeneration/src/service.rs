@@ -1,20 +1,16 @@
-//! Takes the reports and answers the queries of a host's nodes, and polls the other hosts for what those need.
+//! Takes the reports and answers the queries of a host's nodes and of the audit.
 
-use crate::decoder::Decoder;
-use crate::host_files::HostRequest;
-use crate::hosts::{ShardShortage, query_all_hosts};
-use crate::messages::{Query, SHARD_TIMEOUT};
-use crate::retention::CustodyWindows;
+use crate::messages::{LackingShards, Query, SHARD_TIMEOUT};
 use crate::shared::{Shared, State};
-use crate::writer::rebuild_slot;
-use anyhow::{Context, Result, ensure};
+use crate::writer::restore_slot;
+use anyhow::{Result, ensure};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use slotsim_store::{ArchiveExtent, ArchiveReport};
-use slotsim_types::{Bitmap, Fragment, NodeId, PayloadId};
+use slotsim_store::{ArchiveExtent, ArchiveReport, ChainBounds};
+use slotsim_types::{Bitmap, Fragment, NodeId, PayloadId, Slot};
+use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, thread};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -26,21 +22,6 @@ const MAX_BLOCK_COUNT: usize = 129;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// Further connections wait in the listener's backlog, where they take no descriptor of the agent.
 const MAX_CONNECTION_COUNT: usize = 96;
-/// Times the number of hosts, so that a host's rate of requests is constant.
-const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Follows which shards the validators of every host hold.
-pub fn poll_custody_windows(shared: &Shared) {
-    loop {
-        let hosts = shared.lock_state().decoder.as_ref().map(|decoder| decoder.hosts.clone());
-        if let Some(hosts) = &hosts
-            && let Ok(lists) = query_all_hosts::<CustodyWindows>(&**hosts, &HostRequest::ListCustodyWindows)
-        {
-            shared.lock_state().retention.set_run_windows(lists.into_iter().flatten().collect());
-        }
-        thread::sleep(WINDOW_POLL_INTERVAL * hosts.map_or(1, |hosts| hosts.list_hosts().len() as u32));
-    }
-}
 
 pub fn receive_reports(shared: &Shared) {
     loop {
@@ -50,7 +31,7 @@ pub fn receive_reports(shared: &Shared) {
     }
 }
 
-/// Each connection carries one query. Only some of them may wait for a decoding, because clients' downloads cause
+/// Each connection carries one query. Only some of them may wait for a payload, because clients' downloads cause
 /// thousands of those, and the queries of a replay must not wait behind them.
 pub async fn serve_queries(shared: Arc<Shared>, listener: UnixListener) {
     let connections = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
@@ -82,34 +63,20 @@ async fn serve_connection(
 fn answer_query(shared: &Shared, query: Query) -> Result<Vec<u8>> {
     Ok(match query {
         Query::SetExtent(node, extent) => set_extent(shared, node, extent).map(|()| Ok(Vec::new()))?,
-        Query::Tip(node) => borsh::to_vec(&shared.lock_state().catalog.read_tip(node)?),
+        Query::Bounds(node) => {
+            let catalog = &mut shared.lock_state().catalog;
+            borsh::to_vec(&ChainBounds { base_slot: catalog.index.get_base_slot(node), tip: catalog.read_tip(node)? })
+        }
         Query::Blocks(node, first_slot) => {
             borsh::to_vec(&shared.lock_state().catalog.read_encoded_blocks(node, first_slot, MAX_BLOCK_COUNT)?)
         }
         Query::Shard(..) => unreachable!("`serve_connection` answers it"),
-        Query::Holders(validators, payload) => {
-            borsh::to_vec(&filter_holders(shared, &mut shared.lock_state(), &validators, payload)?)
+        Query::LackingShards { validators, payload, audited_slot } => {
+            borsh::to_vec(&classify_lacking_shards(shared, &validators, payload, audited_slot)?)
         }
-        Query::RestoreShards(validators, payload) => borsh::to_vec(&restore_shards(shared, &validators, payload)?),
-        Query::CustodyWindows => {
-            let state = shared.lock_state();
-            ensure!(state.decoder.is_some() && !state.is_replaying, "the host is recovering");
-            borsh::to_vec(&state.retention.list_host_windows(&shared.files.config, &state.catalog.index))
-        }
-        Query::AreShardsRetained(first_slot, last_slot) => {
-            borsh::to_vec(&shared.lock_state().retention.is_in_custody(first_slot, last_slot))
-        }
-        Query::HeldStake { last_slot, skips_unrebuilt } => {
-            let is_counted = |node| !(skips_unrebuilt && shared.files.is_unrebuilt(node));
-            let validators = shared.files.config.iter_validators().filter(|&node| is_counted(node)).collect();
-            let index = &shared.lock_state().catalog.index;
-            borsh::to_vec(&index.sum_held_stake(&shared.files.config, &validators, last_slot))
-        }
-        Query::SpareShards(nodes, payload) => {
-            // A replay sets the hosts and imports the spare files under one lock.
-            let has_nodes = |decoder: &Decoder| decoder.hosts.list_hosts().iter().any(|host| host.1 == nodes);
-            let decoder = shared.lock_state().decoder.clone().filter(has_nodes);
-            borsh::to_vec(&decoder.context("the host is recovering")?.spare_files.read_shards(payload)?)
+        Query::RestoreShards(validators, payload) => {
+            let holders = list_holders(shared, &mut shared.lock_state(), &validators, payload)?;
+            restore_slot(shared, &holders.iter().collect(), payload.slot).map(|()| Ok(Vec::new()))?
         }
         Query::DamagedNodes => {
             let state = shared.lock_state();
@@ -123,10 +90,11 @@ fn answer_query(shared: &Shared, query: Query) -> Result<Vec<u8>> {
 
 fn set_extent(shared: &Shared, node: NodeId, extent: ArchiveExtent) -> Result<()> {
     let tip_slot = shared.import_chain(node, extent.tip_slot)?;
-    let (is_unrebuilt, mut state) = (shared.files.is_unrebuilt(node), shared.lock_state());
+    let (is_unrebuilt, mut state) = (shared.stores.is_unrebuilt(node), shared.lock_state());
     state.detached_nodes.remove(&node);
     if is_unrebuilt && state.is_replaying {
         state.backlog.incomplete_nodes.insert(node);
+        state.lost_nodes.insert(node);
     }
     if tip_slot >= extent.tip_slot {
         state.catalog.index.nodes.entry(node).or_default().set_extent(extent);
@@ -137,32 +105,41 @@ fn set_extent(shared: &Shared, node: NodeId, extent: ArchiveExtent) -> Result<()
     Ok(())
 }
 
-/// Returns those of `validators` that hold their shard of `payload`, and has their files verified.
-fn filter_holders(shared: &Shared, state: &mut State, validators: &Bitmap, payload: PayloadId) -> Result<Bitmap> {
-    let holders = list_catalog_holders(shared, state, validators, payload)?;
+/// See [`Query::LackingShards`].
+fn classify_lacking_shards(
+    shared: &Shared,
+    validators: &Bitmap,
+    payload: PayloadId,
+    audited_slot: Slot,
+) -> Result<LackingShards> {
+    let mut state = shared.lock_state();
+    state.raise_audited_slot(audited_slot);
+    let holders = list_holders(shared, &mut state, validators, payload)?;
+    let is_audited = payload.slot <= state.audited_slot;
+    if is_audited {
+        holders.iter().for_each(|node| state.apply_report(node, ArchiveReport::Suspect(payload.slot)));
+    }
+    shared.backlog_condition.notify_one();
+    drop(state);
+    if is_audited {
+        return Ok(LackingShards { regenerable: holders, ..LackingShards::default() });
+    }
+    let mut shards = LackingShards::default();
     for node in holders.iter() {
-        state.apply_report(node, ArchiveReport::Suspect(payload.slot));
-        shared.backlog_condition.notify_one();
+        // A node that has committed the payload since the audit read its files has written its shard before its report.
+        if shared.stores.open_archive(node).read_shard(payload).is_ok_and(|shard| shard.is_none()) {
+            shards.unaudited.insert(node);
+            shared.lock_state().damaged_nodes.push(node);
+        }
     }
-    Ok(holders)
+    Ok(shards)
 }
 
-/// See [`Query::RestoreShards`].
-fn restore_shards(shared: &Shared, validators: &Bitmap, payload: PayloadId) -> Result<Bitmap> {
-    let holders = list_catalog_holders(shared, &mut shared.lock_state(), validators, payload)?;
-    if holders.is_empty() {
-        return Ok(holders);
-    }
-    match rebuild_slot(shared, &holders.iter().collect(), payload.slot) {
-        Err(error) if error.is::<ShardShortage>() => Ok(Bitmap::default()),
-        result => result.map(|()| holders),
-    }
-}
-
-fn list_catalog_holders(shared: &Shared, state: &mut State, validators: &Bitmap, payload: PayloadId) -> Result<Bitmap> {
+/// Returns those of `validators` that hold their shard of `payload` in the model.
+fn list_holders(shared: &Shared, state: &mut State, validators: &Bitmap, payload: PayloadId) -> Result<Bitmap> {
     let mut holders = Bitmap::default();
     for node in validators.iter() {
-        if let Some(entry) = state.catalog.index.find_held_entry(&shared.files.config, node, payload.slot)
+        if let Some(entry) = state.catalog.index.find_held_entry(&shared.stores.config, node, payload.slot)
             && !state.detached_nodes.contains(&node)
             && state.catalog.read_block(entry)?.block.get_payload_id() == payload
         {
@@ -172,42 +149,41 @@ fn list_catalog_holders(shared: &Shared, state: &mut State, validators: &Bitmap,
     Ok(holders)
 }
 
-/// See [`Query::Shard`].
-async fn fetch_shard(shared: Arc<Shared>, node: NodeId, payload: PayloadId) -> Result<Option<Option<Fragment>>> {
-    let reader = shared.clone();
-    let list_holders = move || filter_holders(&reader, &mut reader.lock_state(), &Bitmap::from_iter([node]), payload);
-    if spawn_blocking(list_holders).await??.is_empty() {
-        return Ok(Some(None));
+/// Returns the present epoch if `node` holds its shard of `payload`, and has its files verified.
+fn report_absent_shard(shared: &Shared, node: NodeId, payload: PayloadId) -> Result<Option<u64>> {
+    let mut state = shared.lock_state();
+    if list_holders(shared, &mut state, &Bitmap::from_iter([node]), payload)?.is_empty() {
+        return Ok(None);
     }
-    if let Some(shard) = shared.demand.find_shard(payload, node) {
-        return Ok(Some(Some(shard)));
+    state.apply_report(node, ArchiveReport::Suspect(payload.slot));
+    if !state.backlog.suspects.is_empty() {
+        shared.backlog_condition.notify_one();
     }
-    let wait_for_shard = async {
-        let guard = shared.demand.lock_payload(payload).await?;
-        // The decoding continues after the timeout, and a later query finds its result.
-        let find_or_decode = move || {
-            let _guard = guard;
-            shared.demand.find_shard(payload, node).or_else(|| decode_shard(&shared, node, payload))
-        };
-        spawn_blocking(find_or_decode).await.ok()?
-    };
-    Ok(timeout(SHARD_TIMEOUT, wait_for_shard).await.ok().flatten().map(Some))
+    Ok(Some(state.epoch))
 }
 
-/// Records a shortage of shards in the state.
-fn decode_shard(shared: &Shared, node: NodeId, payload: PayloadId) -> Option<Fragment> {
-    let state = shared.lock_state();
-    let (epoch, decoder, unrebuilt_nodes) = (state.epoch, state.get_decoder(), state.backlog.incomplete_nodes.clone());
-    // Only a client asks for such a shard, and the files get it at the end of the replay.
-    let is_replayed = state.is_replaying && state.checkpoint_tips.get(&node).is_some_and(|&tip| payload.slot >= tip);
-    drop(state);
-    let result = shared.demand.decode_shard(&decoder, (payload, node), &unrebuilt_nodes);
-    if let Err(error) = &result
-        && let Some(&shortage) = error.downcast_ref::<ShardShortage>().filter(|_| !is_replayed)
-        && let mut state = shared.lock_state()
-        && state.epoch == epoch
-    {
-        state.shortage = Some(shortage);
-    }
-    result.ok()
+/// See [`Query::Shard`].
+async fn fetch_shard(shared: Arc<Shared>, node: NodeId, payload: PayloadId) -> Result<Option<Option<Fragment>>> {
+    let [reporter, reader, generator] = [(); 3].map(|()| shared.clone());
+    let Some(epoch) = spawn_blocking(move || report_absent_shard(&reporter, node, payload)).await?? else {
+        return Ok(Some(None));
+    };
+    let wait_for_payload = async {
+        if let Some(encoded) = shared.payloads.find_payload(payload) {
+            return Some(encoded);
+        }
+        let guard = shared.payloads.lock_payload(payload).await?;
+        // The generation continues after the timeout, and a later query finds its result.
+        let find_or_generate = move || {
+            let (_guard, Shared { stores, payloads, .. }) = (guard, &*generator);
+            payloads.find_payload(payload).or_else(|| {
+                let encoded = generator.generate_payload(epoch, node, payload).ok();
+                encoded.inspect(|encoded| payloads.insert_payload(&stores.config, encoded.clone()))
+            })
+        };
+        spawn_blocking(find_or_generate).await.ok()?
+    };
+    let Ok(Some(encoded)) = timeout(SHARD_TIMEOUT, wait_for_payload).await else { return Ok(None) };
+    spawn_blocking(move || reader.lock_state().count_shard(node, payload.slot)).await?;
+    Ok(Some(Some(encoded.get_shard(node))))
 }

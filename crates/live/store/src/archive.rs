@@ -95,6 +95,9 @@ impl Archive {
 
     /// Verifies the chain entry of `slot`, which is at most `tip_slot`, and the shard if this node must hold one.
     pub fn verify_slot(&mut self, slot: Slot, tip_slot: Slot) -> Result<Finding> {
+        if slot < self.layout.get_base_slot() {
+            return Ok(Finding::Intact);
+        }
         let block = match self.chain.get_entry(slot)? {
             None => return Ok(Finding::ChainHole),
             Some(ChainEntry::Empty { .. }) => return Ok(Finding::Intact),
@@ -208,11 +211,7 @@ pub(crate) fn delete_expired_shards(layout: &Layout, tip_slot: Slot, snapshot_sl
     let custody_start = custody_start.min(find_first_retained_slot(&layout.directory)?);
     let last_slot_offset = TableKind::Shards.get_slots_per_file(&layout.config) - 1;
     for path in layout.list_files()? {
-        let first_slot = TableKind::Shards.parse_first_slot(&path);
-        let Some(first_slot) = first_slot.filter(|&slot| slot + last_slot_offset < custody_start) else { continue };
-        let result =
-            layout.get_backup().map(|link| link.backup.are_shards_retained(first_slot, first_slot + last_slot_offset));
-        if !result.unwrap_or(Ok(false)).add_context("query the retention of", &path)? {
+        if TableKind::Shards.parse_first_slot(&path).is_some_and(|slot| slot + last_slot_offset < custody_start) {
             fs::remove_file(&path).add_context("delete", &path)?;
         }
     }

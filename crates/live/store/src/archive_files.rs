@@ -1,4 +1,4 @@
-//! The archive's files as they are on disk, for a rebuild in another process than the node's.
+//! The archive's files as they are on disk, for a restoration in another process than the node's.
 
 use crate::{
     archive::{Archive, sync_archive},
@@ -8,7 +8,6 @@ use crate::{
     layout::Layout,
     reader::Reader,
     table_kind::TableKind,
-    undo::iter_undo_directories,
 };
 use slotsim_types::{Config, Fragment, NodeId, PayloadId, Slot};
 use std::{path::Path, sync::Arc};
@@ -19,12 +18,6 @@ pub struct ArchiveFiles(Archive);
 impl ArchiveFiles {
     pub fn open(directory: &Path, config: Arc<Config>, node: NodeId) -> ArchiveFiles {
         ArchiveFiles(Archive::new(&Layout::new(directory, config, node)))
-    }
-
-    /// Opens the archives that the store keeps from before its recent disk faults. They must not be written.
-    pub fn open_undo_archives(&self) -> Result<Vec<ArchiveFiles>> {
-        let open_archive = |path| ArchiveFiles(Archive::new(&self.0.layout.with_undo_directory(path)));
-        Ok(iter_undo_directories(&self.0.layout.directory)?.map(open_archive).collect())
     }
 
     /// Returns the first block above `slot`; `None` at the tip or at a hole.

@@ -13,13 +13,22 @@ use std::{fmt, io, sync::Arc};
 pub const CHAIN_FILE_SLOTS: u64 = 4096;
 
 /// What a store holds of the chain that it has reported.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveExtent {
     pub tip_slot: Slot,
     /// The slot of the certified snapshot.
     pub snapshot_slot: Slot,
     /// The proven slots in custody of which it has no shard.
     pub missing_slots: Vec<Slot>,
+}
+
+/// The ends of the chain that a backup has of a store.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ChainBounds {
+    /// The tip of the state from which the store was created, or a lower one after a disk fault. Only the backup has the
+    /// blocks up to this slot and the shards below it, so their absence from the files is no damage.
+    pub base_slot: Slot,
+    pub tip: Option<BlockRef>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -39,12 +48,12 @@ pub enum ArchiveReport {
 pub trait ArchiveBackup: Send + Sync + fmt::Debug {
     fn send_report(&self, report: &ArchiveReport) -> io::Result<()>;
 
-    /// Returns true from an [`ArchiveReport::Suspect`] until the store's files are verified and rebuilt.
+    /// Returns true from an [`ArchiveReport::Suspect`] until the store's files are verified and restored.
     fn has_pending_damage(&self) -> bool;
 
     fn set_extent(&self, extent: ArchiveExtent) -> io::Result<()>;
 
-    fn fetch_tip(&self) -> io::Result<Option<BlockRef>>;
+    fn fetch_bounds(&self) -> io::Result<ChainBounds>;
 
     /// Returns the [fingerprint](CommittedBlock::get_fingerprint) of `slot` on the chain of the host's nodes. An entry with
     /// another one may be of another timeline of the run.
@@ -53,24 +62,21 @@ pub trait ArchiveBackup: Send + Sync + fmt::Debug {
     /// Returns some consecutive blocks, starting with the first one at or above `first_slot`; none above the tip.
     fn fetch_blocks(&self, first_slot: Slot) -> io::Result<Vec<CommittedBlock>>;
 
-    /// Returns whether the rebuild of another store could need a shard from `first_slot` to `last_slot`.
-    fn are_shards_retained(&self, first_slot: Slot, last_slot: Slot) -> io::Result<bool>;
-
     /// Returns `None` if the node holds no such shard. Fails with [`io::ErrorKind::WouldBlock`] while the payload is
-    /// being decoded.
+    /// being regenerated.
     fn fetch_shard(&self, payload: PayloadId) -> io::Result<Option<Fragment>>;
 }
 
-/// A backup, with the last block that it has.
+/// A backup, with the ends of its chain.
 #[derive(Debug)]
 pub struct BackupLink {
     pub(crate) backup: Arc<dyn ArchiveBackup>,
-    tip: Mutex<Option<BlockRef>>,
+    bounds: Mutex<ChainBounds>,
 }
 
 impl BackupLink {
     pub fn connect(backup: Arc<dyn ArchiveBackup>) -> io::Result<Arc<BackupLink>> {
-        Ok(Arc::new(BackupLink { tip: backup.fetch_tip()?.into(), backup }))
+        Ok(Arc::new(BackupLink { bounds: backup.fetch_bounds()?.into(), backup }))
     }
 
     /// See [`ArchiveBackup::has_pending_damage`].
@@ -80,19 +86,24 @@ impl BackupLink {
 
     pub(crate) fn set_extent(&self, extent: ArchiveExtent) -> io::Result<()> {
         self.backup.set_extent(extent)?;
-        *self.tip.lock() = self.backup.fetch_tip()?;
+        *self.bounds.lock() = self.backup.fetch_bounds()?;
         Ok(())
     }
 
     pub(crate) fn send_report(&self, report: &ArchiveReport) -> io::Result<()> {
         self.backup.send_report(report)?;
         if let ArchiveReport::Block(committed) = report {
-            *self.tip.lock() = Some(committed.block.get_ref());
+            self.bounds.lock().tip = Some(committed.block.get_ref());
         }
         Ok(())
     }
 
     pub(crate) fn get_tip(&self) -> Option<BlockRef> {
-        *self.tip.lock()
+        self.bounds.lock().tip
+    }
+
+    /// See [`ChainBounds::base_slot`].
+    pub fn get_base_slot(&self) -> Slot {
+        self.bounds.lock().base_slot
     }
 }

@@ -86,9 +86,9 @@ impl ChainTable {
             return Ok(entry);
         }
         if self.find_fetched_entry(slot).is_none() {
-            layout.send_reports([ArchiveReport::Suspect(slot)])?;
+            layout.send_reports((slot > link.get_base_slot()).then_some(ArchiveReport::Suspect(slot)))?;
             let result = link.backup.fetch_blocks(slot);
-            self.fetched_blocks = result.add_context("rebuild the chain of", &layout.directory)?;
+            self.fetched_blocks = result.add_context("fetch the chain of", &layout.directory)?;
         }
         // A replay may just have rewound the backup.
         Ok(self.find_fetched_entry(slot).or(entry))

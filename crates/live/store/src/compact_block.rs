@@ -9,7 +9,7 @@ use slotsim_types::{
 use std::sync::Arc;
 
 /// A committed block. The last block of each commit has its certificates.
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct CommittedBlock {
     pub block: Arc<Block>,
     pub prevote_certificate: Option<Arc<Aggregate>>,

@@ -201,6 +201,11 @@ impl Layout {
         self.external_paths.backup.as_deref()
     }
 
+    /// See [`crate::ChainBounds::base_slot`].
+    pub fn get_base_slot(&self) -> Slot {
+        self.get_backup().map_or(Slot::GENESIS, BackupLink::get_base_slot)
+    }
+
     pub fn send_reports(&self, reports: impl IntoIterator<Item = ArchiveReport>) -> Result<()> {
         let Some(link) = self.get_backup() else { return Ok(()) };
         let result = reports.into_iter().try_for_each(|report| link.send_report(&report));
@@ -213,7 +218,7 @@ impl Layout {
         else {
             return Ok(None);
         };
-        link.backup.fetch_shard(payload).add_context("rebuild a shard of", &self.directory)
+        link.backup.fetch_shard(payload).add_context("regenerate a shard of", &self.directory)
     }
 
     pub fn get_log_path(&self, file_index: usize) -> PathBuf {

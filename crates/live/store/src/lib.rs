@@ -47,7 +47,7 @@ mod table_kind;
 mod undo;
 
 pub use archive_files::ArchiveFiles;
-pub use backup::{ArchiveBackup, ArchiveExtent, ArchiveReport, BackupLink, CHAIN_FILE_SLOTS};
+pub use backup::{ArchiveBackup, ArchiveExtent, ArchiveReport, BackupLink, CHAIN_FILE_SLOTS, ChainBounds};
 pub use bad_sector::{SectorReader, read_file, read_range, write_range};
 pub use checkpoint::{StoreCheckpoint, can_rewind_store, save_closed_checkpoint, sync_checkpoint};
 pub use compact_block::CommittedBlock;

@@ -172,7 +172,7 @@ impl Worker {
             }
             let is_full_scrub_starting = std::mem::take(&mut jobs.is_full_scrub_requested);
             if is_full_scrub_starting {
-                self.full_scrub.restart_pass(self.monitor.get_tip_slot());
+                self.full_scrub.restart_pass(self.layout.get_base_slot(), self.monitor.get_tip_slot());
             }
             // One step at a time, so that a slow disk does not keep the archive from being synced.
             let is_periodic_scrub_due = jobs.scrub_countdown <= 0;
@@ -203,7 +203,7 @@ impl Worker {
             if is_periodic_scrub_due {
                 let (tip_slot, snapshot_slot) = (self.monitor.get_tip_slot(), self.layout.get_snapshot_slot());
                 let custody_start = self.layout.config.get_custody_start(tip_slot, snapshot_slot);
-                let ranges = self.periodic_scrub.take_slots(custody_start, tip_slot);
+                let ranges = self.periodic_scrub.take_slots(custody_start.max(self.layout.get_base_slot()), tip_slot);
                 if self.periodic_scrub.take_pass_start() {
                     evict_archive_pages(&self.layout)?;
                 }

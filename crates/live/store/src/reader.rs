@@ -114,11 +114,16 @@ impl Reader {
     }
 
     pub fn read_shard(&self, payload: PayloadId) -> Result<Option<Fragment>> {
-        let shard = Archive::new(&self.layout).get_shard(payload)?;
+        let shard = self.read_stored_shard(payload)?;
         if let (None, Some(monitor)) = (&shard, &self.monitor) {
             monitor.add_suspect(payload.slot);
         }
         if shard.is_some() { Ok(shard) } else { self.layout.fetch_shard(payload) }
+    }
+
+    /// Like [`Reader::read_shard`], but it reads only the files and never regenerates.
+    pub fn read_stored_shard(&self, payload: PayloadId) -> Result<Option<Fragment>> {
+        Archive::new(&self.layout).get_shard(payload)
     }
 
     /// Returns for each of `payloads` whether the files have its intact shard. Payloads in slot order open each file once.

@@ -157,6 +157,7 @@ impl Recovery {
     }
 
     fn find_hole_above(&mut self, after_slot: Slot) -> Result<Option<Slot>> {
+        let after_slot = after_slot.max(self.archive.layout.get_base_slot());
         for slot in (after_slot.0 + 1..=self.state.get_tip_slot().0).map(Slot) {
             if self.archive.chain.get_entry(slot)?.is_none() {
                 return Ok(Some(slot));

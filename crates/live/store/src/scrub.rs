@@ -82,11 +82,12 @@ pub(crate) struct FullScrub {
 }
 
 impl FullScrub {
-    /// Requires every slot up to `tip_slot` again. It continues at its position and wraps around, so that the findings
+    /// Requires every slot from `base_slot` to `tip_slot` again. It continues at its position and wraps around, so that the findings
     /// of one pass cost only one more.
-    pub fn restart_pass(&mut self, tip_slot: Slot) {
-        let position = self.remaining.iter().find(|slots| !slots.is_empty()).map_or(1, |slots| slots.start);
-        self.remaining = [position..tip_slot.0 + 1, 1..position];
+    pub fn restart_pass(&mut self, base_slot: Slot, tip_slot: Slot) {
+        let start = base_slot.0.max(1);
+        let position = self.remaining.iter().find(|slots| !slots.is_empty()).map_or(start, |slots| slots.start);
+        self.remaining = [position..tip_slot.0 + 1, start..position];
     }
 
     pub fn is_complete(&self) -> bool {
@@ -140,9 +141,9 @@ mod tests {
     #[test]
     fn restarted_full_scrub_covers_every_slot_from_its_position() {
         let mut scrub = FullScrub::default();
-        scrub.restart_pass(Slot(10));
+        scrub.restart_pass(Slot::GENESIS, Slot(10));
         assert_eq!(scrub.take_slots(4), [1..5, 1..1]);
-        scrub.restart_pass(Slot(12));
+        scrub.restart_pass(Slot::GENESIS, Slot(12));
         assert_eq!(scrub.take_slots(10), [5..13, 1..3]);
         assert!(!scrub.is_complete());
         assert_eq!(scrub.take_slots(10), [13..13, 3..5]);

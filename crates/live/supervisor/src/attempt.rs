@@ -6,13 +6,13 @@ use std::sync::Arc;
 use slotsim_types::NodeId;
 
 use crate::cause::Cause;
-use crate::checkpoint::{Checkpoint, CheckpointId, Party, Verification};
+use crate::checkpoint::{Checkpoint, Party, Verification};
 use crate::entry::{Entry, InputEntry, RestartCause};
 use crate::generation::{Address, Generation, GenerationId, list_remaining_hosts};
 use crate::input::Input;
 use crate::log::Log;
 use crate::message::{Body, Message, SealedHost};
-use crate::output::{Output, ShardQuery};
+use crate::output::Output;
 use crate::placement::Placement;
 use crate::quorum::{Answer, Survey};
 use crate::replica::{RETRY_TICKS, Replica};
@@ -209,13 +209,9 @@ impl Attempt {
             (Input::ShardsChecked { generation, result }, Phase::CheckingShards)
                 if generation == replica.generation =>
             {
-                if let Some(cause) = self.deferred_restart.take_if(|_| result.is_err()) {
-                    self.prepare_restart(replica, cause)?;
-                } else {
-                    let losses = self.assessment.losses.clone();
-                    result.map_err(|error| Abort::Refused(Cause::TooFewShards { error, losses }))?;
-                    self.phase = Phase::AwaitingLeaseExpiry;
-                }
+                let losses = self.assessment.losses.clone();
+                result.map_err(|error| Abort::Refused(Cause::TooFewShards { error, losses }))?;
+                self.phase = Phase::AwaitingLeaseExpiry;
             }
             _ => {}
         }
@@ -416,23 +412,11 @@ impl Attempt {
         {
             return self.prepare_restart(replica, cause);
         }
-        let Some(sources) = self.assessment.plan_replay(&self.checkpoint, &self.verifications, settings) else {
+        if !self.assessment.plan_replay(&self.checkpoint, &self.verifications, settings) {
             let cause = self.deferred_restart.take().unwrap_or(RestartCause::PartLost);
             return self.prepare_restart(replica, cause);
-        };
-        self.phase = Phase::AwaitingLeaseExpiry;
-        let lost_nodes = self.assessment.list_nodes_to_rebuild();
-        if self.checkpoint.id != CheckpointId::GENESIS && !lost_nodes.is_empty() {
-            let query = Box::new(ShardQuery {
-                checkpoint: self.checkpoint.id,
-                sources,
-                lost_nodes,
-                holders: self.assessment.list_remaining_validators(&replica.settings),
-                node_hosts: self.assessment.node_hosts.clone(),
-            });
-            replica.outputs.push(Output::CountShards { generation: replica.generation, query });
-            self.phase = Phase::CheckingShards;
         }
+        self.phase = Phase::AwaitingLeaseExpiry;
         Ok(())
     }
 

@@ -112,15 +112,13 @@ impl Balancer {
 
     fn find_change(&self, Replica { settings, state, .. }: &Replica, hosts: &BTreeSet<HostIndex>) -> Option<Placement> {
         let (generation, node_hosts) = (state.get_generation()?, &state.lineage.node_hosts);
-        let mut placement =
-            Placement { is_planned: true, failure_count: self.failure_count, ..self.create_placement(settings, hosts) };
+        let mut placement = Placement { is_planned: true, ..self.create_placement(settings, hosts) };
         if placement.weights.is_empty() {
             return None;
         }
-        // The hosts that stay must have most votes, a copy of each part, half of the stake, and a quarter of the redundant stake.
+        // The hosts that stay must have most votes, a copy of each part, and half of the stake.
         let max_host_count = generation.list_voters().len() / 2;
-        let max_stake = settings.get_total_stake().div_ceil(2).min((3 * settings.get_redundant_stake()).div_ceil(4));
-        let mut movable_stake = max_stake >> self.failure_count;
+        let mut movable_stake = settings.get_total_stake().div_ceil(2);
         let leaving_members = self.leaving_hosts.iter().filter(|host| generation.members.contains_key(host));
         let (hosts_with_nodes, empty_hosts): (BTreeSet<_>, BTreeSet<_>) =
             leaving_members.partition(|host| node_hosts.contains(host));

@@ -223,7 +223,7 @@ impl Coordinator {
     /// Replaces a running generation if a host joins, leaves or is slow.
     fn review_placement(&mut self, replica: &mut Replica) -> Result<(), Cause> {
         let hosts = &self.remaining_hosts | &self.spare_hosts;
-        let can_move_nodes = self.settings.replay.is_some() && replica.settings.get_redundant_stake() > 0;
+        let can_move_nodes = self.settings.replay.is_some();
         let is_leaving = |host: &HostIndex| self.statuses.get(host).is_some_and(|status| status.is_leaving);
         let is_surplus = |host: &HostIndex| is_leaving(host) || self.settings.surplus_hosts.contains(host);
         let leaving_hosts = [&is_surplus as &dyn Fn(&HostIndex) -> bool, &is_leaving]
@@ -409,10 +409,6 @@ impl Coordinator {
         }
         (self.attempt, self.next_attempt_at) = (None, replica.tick + if was_planned { 0 } else { BACKOFF_TICKS });
         match abort {
-            Abort::Refused(Cause::TooFewShards { error, .. }) if was_planned => {
-                replica.outputs.push(Output::PostponeMoves(error));
-                Ok(())
-            }
             Abort::StaleStatus | Abort::Unplanned => Ok(()),
             Abort::StopAllNodes => {
                 self.update_lost_hosts(replica);

@@ -102,8 +102,7 @@ pub enum Input {
         generation: GenerationId,
         validators: BTreeSet<NodeId>,
     },
-    /// Coordinator: answers [`Output::CheckShards`](crate::Output::CheckShards) or
-    /// [`Output::CountShards`](crate::Output::CountShards). An error names a payload that lacks shards.
+    /// Coordinator: answers [`Output::CheckShards`](crate::Output::CheckShards). An error names a payload that lacks shards.
     ShardsChecked {
         generation: GenerationId,
         result: Result<(), String>,

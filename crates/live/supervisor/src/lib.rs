@@ -57,7 +57,7 @@ pub use crate::lineage::{BranchPoint, Lineage};
 pub use crate::log::{InvalidWrite, Log, LogWrite};
 use crate::message::Counter;
 pub use crate::message::{HostLoad, Message, SnapshotMessage};
-pub use crate::output::{Output, ShardQuery};
+pub use crate::output::Output;
 use crate::publication::Publication;
 use crate::replica::Replica;
 pub use crate::settings::{

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::cause::Cause;
-use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan, PartHolders};
+use crate::checkpoint::{Checkpoint, CheckpointPlan};
 use crate::entry::InputEntry;
 use crate::generation::{Address, GenerationId};
 use crate::lineage::Lineage;
@@ -65,12 +65,8 @@ pub enum Output {
     /// Coordinator: answer whether `holders` have enough shards of every unexpired payload. No timeout runs meanwhile, so
     /// the check needs its own.
     CheckShards { generation: GenerationId, holders: BTreeSet<NodeId>, node_hosts: Vec<HostIndex> },
-    /// Coordinator: like `CheckShards`, for a replay.
-    CountShards { generation: GenerationId, query: Box<ShardQuery> },
     /// Coordinator: the hosts for which the others wait most of the time have changed.
     SlowHosts(BTreeSet<HostIndex>),
-    /// Coordinator: the nodes stay on their hosts for now, because too few shards would remain.
-    PostponeMoves(String),
     /// Standby: it has sealed the hosts, and is the coordinator from now on.
     TakeOver,
     /// Coordinator: the recovery has come further than before, so a timeout for lack of progress starts again.
@@ -79,18 +75,4 @@ pub enum Output {
     Wait(Cause),
     /// Coordinator: stop the run. No output follows. After [`Cause::Replaced`], leave the hosts alone.
     Stop(Cause),
-}
-
-/// Asks whether `holders` have enough shards of each payload of which one of `lost_nodes` had a shard at `checkpoint`.
-#[derive(Clone, Debug)]
-pub struct ShardQuery {
-    pub checkpoint: CheckpointId,
-    /// Who has an intact copy of each part.
-    pub sources: PartHolders,
-    /// Includes those that are still rebuilding.
-    pub lost_nodes: BTreeSet<NodeId>,
-    /// Every validator whose store remains, also if it is Byzantine or rebuilding.
-    pub holders: BTreeSet<NodeId>,
-    /// Before the moves.
-    pub node_hosts: Vec<HostIndex>,
 }

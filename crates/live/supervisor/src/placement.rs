@@ -19,8 +19,6 @@ pub(crate) struct Placement {
     pub is_planned: bool,
     /// The generation leaves out a host that could stay, so it must not restart from the disks.
     pub needs_replay: bool,
-    /// The number of planned generations that have just failed. Each halves the step, because faults may have destroyed shards.
-    pub failure_count: u32,
     /// The members that hand over all their nodes. They stay until a checkpoint follows, because the nodes may have to return.
     pub drained_hosts: BTreeSet<HostIndex>,
     /// They answer and have no nodes, and the generation leaves them out.
@@ -48,32 +46,18 @@ impl Placement {
 
     /// Returns the next step toward the shares of `members`, which have every node.
     ///
-    /// A moved store is rebuilt from the others. So a step moves less than W of the stake, which a restart from the disks
-    /// tolerates, and at most half of the redundant stake. It leaves enough shards for the loss of the hosts that the run
-    /// survived before. If no node fits these limits, the step moves the smallest one.
+    /// A step moves less than W of the stake, which a restart from the disks tolerates. If no node fits that limit, the step
+    /// moves the smallest one.
     pub fn list_balancing_moves(
         &self,
         settings: &Settings,
         node_hosts: &[HostIndex],
         members: &BTreeSet<HostIndex>,
     ) -> Vec<NodeMove> {
-        let max_stake = (settings.get_witness_threshold() - 1).min(settings.get_redundant_stake() / 2);
-        let mut movable_stake = max_stake >> self.failure_count;
-        let mut host_stakes = sum_host_stakes(settings, node_hosts, members);
-        let survives_losses = |host_stakes: &BTreeMap<HostIndex, usize>| {
-            let mut stakes = Vec::from_iter(host_stakes.values().copied());
-            stakes.sort_unstable();
-            stakes.iter().rev().skip(((members.len() - 1) / 2).min(2)).sum::<usize>() >= settings.holder_threshold
-        };
-        let (must_survive, get_stake) = (survives_losses(&host_stakes), |it: &NodeMove| settings.sum_stake([&it.node]));
+        let mut movable_stake = settings.get_witness_threshold() - 1;
+        let get_stake = |node_move: &NodeMove| settings.sum_stake([&node_move.node]);
         let mut reserve_stake = |node_move: &&NodeMove| {
-            let (stake, mut remaining_stakes) = (get_stake(node_move), host_stakes.clone());
-            remaining_stakes.entry(node_move.from_host).and_modify(|remaining| *remaining -= stake);
-            let is_allowed = stake <= movable_stake && (!must_survive || survives_losses(&remaining_stakes));
-            if is_allowed {
-                (movable_stake, host_stakes) = (movable_stake - stake, remaining_stakes);
-            }
-            is_allowed
+            movable_stake.checked_sub(get_stake(node_move)).inspect(|&stake| movable_stake = stake).is_some()
         };
         let candidates = self.list_moves_to_shares(node_hosts, members);
         let moves = Vec::from_iter(candidates.iter().filter(&mut reserve_stake).copied());
@@ -156,8 +140,7 @@ mod tests {
         let placement = Placement { weights: weights.iter().copied().enumerate().collect(), ..Placement::default() };
         let (members, mut move_counts) = (BTreeSet::from_iter(0..weights.len()), Vec::new());
         let validator_count = node_hosts.len() as u32 * 9 / 10;
-        let settings =
-            Settings { validator_count, holder_threshold: validator_count as usize / 3, ..Settings::default() };
+        let settings = Settings { validator_count, ..Settings::default() };
         while !placement.is_balanced(&node_hosts, &members) {
             let moves = placement.list_balancing_moves(&settings, &node_hosts, &members);
             assert!(!moves.is_empty());
@@ -184,20 +167,11 @@ mod tests {
     #[test]
     fn step_is_limited_by_stake_and_moves_a_large_validator_alone() {
         let stakes = vec![12, 3, 3, 6].into();
-        let settings =
-            Settings { validator_count: 4, stakes: Some(stakes), holder_threshold: 8, ..Settings::default() };
+        let settings = Settings { validator_count: 4, stakes: Some(stakes), ..Settings::default() };
         let placement = Placement { weights: [(0, 1e-9)].into(), ..Placement::default() };
         for (node_hosts, expected) in [([0, 0, 0, 1], vec![1, 2]), ([0, 1, 1, 1], vec![0])] {
             let moves = placement.list_balancing_moves(&settings, &node_hosts, &[0, 1].into());
             assert_eq!(Vec::from_iter(moves.iter().map(|it| it.node.0)), expected);
         }
-    }
-
-    #[test]
-    fn step_leaves_enough_shards_for_the_loss_of_a_host() {
-        // W is 4, and three moves would leave 3 stores without the host that keeps 4.
-        let settings = Settings { validator_count: 10, holder_threshold: 4, ..Settings::default() };
-        let node_hosts = Vec::from_iter((0..10).map(|node| node % 2));
-        assert_eq!(Placement::default().list_balancing_moves(&settings, &node_hosts, &(0..3).collect()).len(), 2);
     }
 }

@@ -62,8 +62,6 @@ pub struct Settings {
     pub validator_count: u32,
     /// `None` if they are equal.
     pub stakes: Option<Stakes>,
-    /// The stake whose shards rebuild a payload.
-    pub holder_threshold: usize,
     /// The index of the first host that joins.
     pub initial_host_count: usize,
     /// The hosts that this process knows to have joined.
@@ -134,11 +132,6 @@ impl Settings {
     /// Returns N - Q, the stake that need not have voted for a saved block.
     pub(crate) fn get_max_lagging_stake(&self) -> usize {
         self.get_total_stake() / 3
-    }
-
-    /// Returns the stake whose stores a rebuild can do without.
-    pub(crate) fn get_redundant_stake(&self) -> usize {
-        self.get_total_stake().saturating_sub(self.holder_threshold)
     }
 
     pub(crate) fn is_validator(&self, node: NodeId) -> bool {

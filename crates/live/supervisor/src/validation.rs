@@ -65,7 +65,6 @@ pub(crate) struct Assessment {
     outdated_nodes: BTreeSet<NodeId>,
     /// The nodes that may still lack what they had flushed before an earlier replay.
     incomplete_nodes: BTreeSet<NodeId>,
-    rebuilding_nodes: BTreeSet<NodeId>,
     /// The nodes whose stores may lack the end of a replay that another store has.
     uncommitted_nodes: BTreeSet<NodeId>,
     /// By host, the nodes whose stores are current, and lack only archives that their running host can rebuild.
@@ -157,7 +156,6 @@ impl Assessment {
                 && validate_store(state, &[], node, Some(&store)).is_none()
             {
                 assessment.outdated_nodes.extend(loss.map(|_| node));
-                assessment.rebuilding_nodes.extend(store.is_rebuilding.then_some(node));
             }
             if let Some(store) = store.filter(|_| validate_store(state, &[], node, store).is_none()) {
                 let lacks_flushes = state.is_store_incomplete(node, store.checkpoint_time);
@@ -274,10 +272,6 @@ impl Assessment {
         self.losses.values().flat_map(BTreeMap::keys).copied().collect()
     }
 
-    pub fn list_nodes_to_rebuild(&self) -> BTreeSet<NodeId> {
-        &self.list_lost_nodes() | &self.rebuilding_nodes
-    }
-
     pub fn list_nodes(&self, host: HostIndex) -> BTreeSet<NodeId> {
         (0..).map(NodeId).zip(&self.node_hosts).filter(|(_, it)| **it == host).map(|(node, _)| node).collect()
     }
@@ -347,13 +341,13 @@ impl Assessment {
         Err(Cause::ForeignStores(self.foreign_stores.clone()))
     }
 
-    /// Returns who has each part of `checkpoint`. Returns `None`, and changes nothing, if nobody has that of some host.
+    /// Returns false, and changes nothing, if nobody has some host's part of `checkpoint`.
     pub fn plan_replay(
         &mut self,
         checkpoint: &Checkpoint,
         verifications: &BTreeMap<Party, Verification>,
         settings: &ReplaySettings,
-    ) -> Option<PartHolders> {
+    ) -> bool {
         let (mut sources, mut holders) = (PartHolders::new(), PartHolders::new());
         for &owner in checkpoint.digests.keys() {
             let parties = verifications.iter().filter(|(_, it)| it.intact_parts.contains(&owner));
@@ -361,7 +355,7 @@ impl Assessment {
             holders.insert(owner, select_holders(owner, &self.members, settings.is_directory_shared));
         }
         if sources.iter().any(|(owner, parties)| *owner != Party::Coordinator && parties.is_empty()) {
-            return None;
+            return false;
         }
         // Only hosts serve parts.
         holders.retain(|owner, _| sources[owner].iter().any(|party| *party != Party::Coordinator));
@@ -379,13 +373,8 @@ impl Assessment {
         }
         self.remove_losses(|node, _| outdated_nodes.contains(&node));
         mismatched_nodes.into_iter().for_each(|node| self.add_loss(node, LossCause::Mismatched));
-        self.mode = StartMode::Replay(Replay {
-            checkpoint: checkpoint.clone(),
-            sources: sources.clone(),
-            holders,
-            outdated_nodes,
-        });
-        Some(sources)
+        self.mode = StartMode::Replay(Replay { checkpoint: checkpoint.clone(), sources, holders, outdated_nodes });
+        true
     }
 
     /// `nodes` are from `finishable_rebuilds`, and their stores are complete now.

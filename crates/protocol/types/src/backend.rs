@@ -7,6 +7,9 @@ use crate::{
 use slotsim_state::{LoadResult, Loader, Saveable, Saver, SharedSaveable};
 use std::{fmt::Debug, sync::Arc};
 
+/// Set in the builder's id with which the payload of an equivocating builder's twin begins.
+pub const TWIN_ID_BIT: u32 = 1 << 31;
+
 /// Signatures, payload coding and states for one chain. Every method is deterministic and tolerates malformed input.
 ///
 /// Nodes call it through [`crate::Context`], which reports the work to the engine.

@@ -11,11 +11,13 @@ mod key_table;
 mod keys;
 mod merkle;
 mod payload;
+mod recipe;
 mod state;
 mod transfers;
 
 pub use key_table::KeyTable;
 pub use keys::{KeySet, PublicKeys, SecretKey};
+pub use recipe::PayloadRecipe;
 pub use state::{ACCOUNT_COUNT, CLIENT_ACCOUNT_COUNT, GENESIS_BALANCE, MAX_RECEIPT_COUNT};
 pub use transfers::{MIN_TRANSFER_PAYLOAD_BYTES, TRANSFER_BYTES, decode_transfers};
 
@@ -145,10 +147,35 @@ impl RealBackend {
         self.encode_matching(id, self.code.decode(length, contents)?)
     }
 
-    /// Like [`Backend::rebuild_payload`], for a caller that takes many shards from the result.
-    pub fn rebuild_shards(&self, id: PayloadId, shards: &[Fragment]) -> Option<Arc<dyn EncodedPayload>> {
-        Some(Arc::new(self.decode_shards(id, shards)?))
+    /// Returns the result of `recipe` for the payload of `slot` with `length` bytes, whose pre-state is `state`.
+    pub fn build_from_recipe(
+        &self,
+        state: &dyn ExecutionState,
+        slot: Slot,
+        length: u32,
+        recipe: &PayloadRecipe,
+    ) -> Arc<dyn EncodedPayload> {
+        let encoded = self.build_payload(state, slot, recipe.builder, length, &recipe.transfers);
+        if recipe.is_miscoded { self.miscode_payload(&encoded.get_payload()) } else { encoded }
     }
+
+    /// Returns the post-state of the result of [`RealBackend::build_from_recipe`], without encoding that payload.
+    pub fn execute_recipe(
+        &self,
+        state: &dyn ExecutionState,
+        slot: Slot,
+        length: u32,
+        PayloadRecipe { builder, transfers, .. }: &PayloadRecipe,
+    ) -> Arc<dyn ExecutionState> {
+        let state = downcast_state(state);
+        let transfers =
+            transfers::list_payload_transfers(self.config.seed, state, (slot, *builder), length as usize, transfers);
+        Arc::new(state.execute_transfers(slot, transfers.into_iter()))
+    }
+}
+
+fn downcast_state(state: &dyn ExecutionState) -> &AccountState {
+    (state as &dyn Any).downcast_ref().expect("`state` must come from a RealBackend")
 }
 
 impl Backend for RealBackend {
@@ -257,7 +284,7 @@ impl Backend for RealBackend {
         length: u32,
         transfers: &[Transfer],
     ) -> Arc<dyn EncodedPayload> {
-        let state = (state as &dyn Any).downcast_ref().expect("`state` must come from a RealBackend");
+        let state = downcast_state(state);
         let bytes = transfers::generate_payload(self.config.seed, state, (slot, builder), length as usize, transfers);
         Arc::new(RealPayload::encode(self.config.clone(), self.code.clone(), slot, bytes))
     }

@@ -133,6 +133,24 @@ impl AccountState {
     pub fn get_accounts(&self) -> &[AccountBytes] {
         self.bytes[..ACCOUNT_TABLE_BYTES].as_chunks().0
     }
+
+    /// Returns the state after the payload of `slot`, which has `transfers`.
+    pub fn execute_transfers(&self, slot: Slot, transfers: impl Iterator<Item = Transfer>) -> AccountState {
+        let mut bytes = self.bytes.to_vec();
+        let accounts = bytes[..ACCOUNT_TABLE_BYTES].as_chunks_mut().0;
+        let mut new_receipts = Vec::new();
+        for transfer in transfers {
+            if apply_transfer(accounts, &transfer) && transfer.from < CLIENT_ACCOUNT_COUNT {
+                new_receipts.extend(transfer.get_id().0);
+                new_receipts.extend(slot.0.to_le_bytes());
+            }
+        }
+        bytes.reserve_exact(new_receipts.len());
+        bytes.append(&mut new_receipts);
+        let expired_bytes = bytes.len().saturating_sub(ACCOUNT_TABLE_BYTES + MAX_RECEIPT_COUNT * RECEIPT_BYTES);
+        bytes.drain(ACCOUNT_TABLE_BYTES..ACCOUNT_TABLE_BYTES + expired_bytes);
+        AccountState::new(self.config.clone(), bytes.into())
+    }
 }
 
 impl fmt::Debug for AccountState {
@@ -147,20 +165,8 @@ impl ExecutionState for AccountState {
     }
 
     fn execute(&self, payload: &Payload) -> Arc<dyn ExecutionState> {
-        let mut bytes = self.bytes.to_vec();
-        let accounts = bytes[..ACCOUNT_TABLE_BYTES].as_chunks_mut().0;
-        let mut new_receipts = Vec::new();
-        for transfer in transfers::decode_transfers(payload::iter_chunk_contents(&self.config, payload)) {
-            if apply_transfer(accounts, &transfer) && transfer.from < CLIENT_ACCOUNT_COUNT {
-                new_receipts.extend(transfer.get_id().0);
-                new_receipts.extend(payload.id.slot.0.to_le_bytes());
-            }
-        }
-        bytes.reserve_exact(new_receipts.len());
-        bytes.append(&mut new_receipts);
-        let expired_bytes = bytes.len().saturating_sub(ACCOUNT_TABLE_BYTES + MAX_RECEIPT_COUNT * RECEIPT_BYTES);
-        bytes.drain(ACCOUNT_TABLE_BYTES..ACCOUNT_TABLE_BYTES + expired_bytes);
-        Arc::new(AccountState::new(self.config.clone(), bytes.into()))
+        let transfers = transfers::decode_transfers(payload::iter_chunk_contents(&self.config, payload));
+        Arc::new(self.execute_transfers(payload.id.slot, transfers))
     }
 
     fn encode_snapshot(&self) -> Blob {

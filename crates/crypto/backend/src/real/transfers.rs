@@ -129,7 +129,25 @@ fn generate_last_transfer(
     Transfer { from, to, amount: 1 + draw(2, MAX_GENERATED_AMOUNT), nonce }
 }
 
-/// Returns a payload of `length` bytes with the executable `submitted` transfers first, and generated ones after them.
+/// Returns the transfers of a payload of `length` bytes: the executable `submitted` ones first, and generated ones after them.
+pub fn list_payload_transfers(
+    seed: u64,
+    state: &AccountState,
+    (slot, builder): (Slot, NodeId),
+    length: usize,
+    submitted: &[Transfer],
+) -> Vec<Transfer> {
+    let transfer_count = length.saturating_sub(HEADER_BYTES) / TRANSFER_BYTES;
+    let Some(last_index) = transfer_count.checked_sub(1) else { return Vec::new() };
+    let mut transfers = select_client_transfers(state, submitted, last_index);
+    transfers.reserve_exact(transfer_count - transfers.len());
+    // Generating in a short loop of its own lets the CPU overlap the cache misses of many accounts.
+    transfers.extend(generate_transfers(seed, state).take(last_index - transfers.len()));
+    transfers.push(generate_last_transfer(seed, state, (slot, builder), &transfers));
+    transfers
+}
+
+/// Returns the payload of `length` bytes with the result of [`list_payload_transfers`].
 pub fn generate_payload(
     seed: u64,
     state: &AccountState,
@@ -140,14 +158,8 @@ pub fn generate_payload(
     let mut bytes = vec![0; length];
     let (header, body) = bytes.split_at_mut(HEADER_BYTES.min(length));
     header.copy_from_slice(&builder.0.to_le_bytes()[..header.len()]);
-    let outputs = body.as_chunks_mut().0;
-    let Some(last_index) = outputs.len().checked_sub(1) else { return bytes };
-    let mut transfers = select_client_transfers(state, submitted, last_index);
-    transfers.reserve_exact(outputs.len() - transfers.len());
-    // Generating in a short loop of its own lets the CPU overlap the cache misses of many accounts.
-    transfers.extend(generate_transfers(seed, state).take(last_index - transfers.len()));
-    transfers.push(generate_last_transfer(seed, state, (slot, builder), &transfers));
-    for (output, transfer) in outputs.iter_mut().zip(transfers) {
+    let transfers = list_payload_transfers(seed, state, (slot, builder), length, submitted);
+    for (output, transfer) in body.as_chunks_mut().0.iter_mut().zip(transfers) {
         encode_transfer(&transfer, output);
     }
     bytes

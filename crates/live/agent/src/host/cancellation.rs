@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -24,15 +24,6 @@ impl CancellationGuard {
 impl CancellationToken {
     pub fn is_cancelled(&self) -> bool {
         self.0.strong_count() == 0
-    }
-
-    /// Fails after the cancellation.
-    pub fn wait_until(&self, is_done: impl Fn() -> bool) -> Result<()> {
-        while !self.is_cancelled() && !is_done() {
-            sleep(RETRY_INTERVAL);
-        }
-        ensure!(!self.is_cancelled(), "the job was cancelled");
-        Ok(())
     }
 
     /// Repeats `operation` until it succeeds. After the cancellation it returns the last error.

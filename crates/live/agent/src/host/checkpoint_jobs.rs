@@ -38,29 +38,23 @@ impl JobContext {
         };
         let mut parts = save_running_nodes(switch, &nodes.running, time)?;
         parts.extend(nodes.stopped.par_iter().map(save_node).collect::<Result<Vec<_>>>()?);
-        let catalog = self.get_regenerator()?.save_catalog(time)?;
+        let catalog = self.get_regenerator()?.save_catalog()?;
         Ok(HostPart { nodes: parts, catalog, guide_state: nodes.guide_state.clone() })
     }
 
     /// Makes `part` and what it refers to durable, and copies it to its other holders.
-    pub fn store_part(&self, plan: &CheckpointPlan, mut part: HostPart, token: &CancellationToken) -> Result<()> {
+    pub fn store_part(&self, plan: &CheckpointPlan, part: HostPart, token: &CancellationToken) -> Result<()> {
         part.nodes.par_iter().try_for_each(|(&node, _)| {
             sync_checkpoint(&self.layout.get_node_arguments(&self.config, node).data_directory)
         })?;
         let regenerator = self.get_regenerator()?;
-        if self.part_encoder.lock().is_none() {
-            regenerator.request_spare_scrub();
-        }
-        while !regenerator.add_spare_shards(&mut part.catalog)? {
-            token.wait_until(|| !self.are_shards_needed())?;
-        }
         let (owner, state) = (Party::Host(self.host_index), SavedState::new(&part));
         let HostPart { nodes, catalog, .. } = part;
         drop(nodes);
         let (identity, previous_encoder) = (compute_identity(&self.config)?, self.part_encoder.lock().take());
         let mut encoder = previous_encoder.unwrap_or_else(|| PartEncoder::new(self.layout.get_root(), identity));
         let hashed_length = encoder.get_hashed_length(&catalog.get_file_length().0);
-        let result = encoder.encode_part(create_part_id(plan.id, owner), state, catalog.list_file_lengths());
+        let result = encoder.encode_part(create_part_id(plan.id, owner), state, vec![catalog.get_file_length()]);
         regenerator.verify_catalog(&catalog, hashed_length)?;
         let (part, catalog) = (&result?, &catalog);
         *self.part_encoder.lock() = Some(encoder);
@@ -78,10 +72,6 @@ impl JobContext {
     /// only takes space, until the next call.
     pub fn prune_checkpoints(&self, is_kept: impl Fn(PartId) -> bool, nodes: &[NodeId], time: ProtocolTime) {
         _ = self.parts.retain_parts(is_kept);
-        if self.are_shards_needed() {
-            return;
-        }
-        self.regenerator.get().into_iter().for_each(|regenerator| regenerator.discard_checkpoints(time));
         nodes.par_iter().for_each(|&node| {
             _ = discard_undo_data(&self.layout.get_node_arguments(&self.config, node).data_directory, time);
         });
@@ -96,12 +86,7 @@ fn retry_copy(
     token: &CancellationToken,
     mut copy_part: impl FnMut() -> Result<()>,
 ) -> Result<()> {
-    token.retry_operation(|| {
-        copy_part().inspect_err(|_| {
-            regenerator.request_spare_scrub();
-            _ = regenerator.verify_catalog(catalog, 0);
-        })
-    })
+    token.retry_operation(|| copy_part().inspect_err(|_| _ = regenerator.verify_catalog(catalog, 0)))
 }
 
 #[cfg(test)]
@@ -116,6 +101,7 @@ mod tests {
     use slotsim_backend::RealBackend;
     use slotsim_checkpoint::PartStore;
     use slotsim_control::layout::Layout;
+    use slotsim_regeneration::HostStores;
     use slotsim_store::Store;
     use slotsim_supervisor::CheckpointId;
     use slotsim_types::Config;
@@ -123,7 +109,6 @@ mod tests {
     use super::test_chains::{create_commit, create_proven_chain};
     use super::*;
     use crate::host::cancellation::CancellationGuard;
-    use crate::rebuild_hosts::{RunHosts, open_host_files};
 
     #[test]
     fn failed_copy_reports_a_catalog_that_was_damaged_after_its_verification() {
@@ -135,16 +120,16 @@ mod tests {
         store.append(create_commit(&config, &create_proven_chain(&config, 3, 0))).unwrap();
         store.get_flusher().flush().unwrap();
         drop(store);
-        let files = open_host_files(&layout, &config);
-        let regenerator = Regenerator::start(files.clone(), RealBackend::from_seed(config).unwrap().into()).unwrap();
-        regenerator
-            .restart_from_stores(Arc::new(RunHosts::new(files, None, &[0], [node].into_iter())), &[node])
-            .unwrap();
+        let (backend, run_directory) = (RealBackend::from_seed(config.clone()).unwrap(), root.path().into());
+        let get_data_directory = Box::new(move |_| directory.clone());
+        let stores = HostStores { config, run_directory, get_data_directory, input_log_path: None };
+        let regenerator = Regenerator::start(stores, backend.into()).unwrap();
+        regenerator.restart_from_stores(&[node]).unwrap();
 
-        let catalog = regenerator.save_catalog(ProtocolTime::from_nanos(1)).unwrap();
+        let catalog = regenerator.save_catalog().unwrap();
         let id = create_part_id(CheckpointId::GENESIS, Party::Host(0));
         let mut encoder = PartEncoder::new(layout.get_root(), [0; 32]);
-        let part = encoder.encode_part(id, SavedState::new(&0u8), catalog.list_file_lengths()).unwrap();
+        let part = encoder.encode_part(id, SavedState::new(&0u8), vec![catalog.get_file_length()]).unwrap();
         regenerator.verify_catalog(&catalog, 0).unwrap();
         // A cancelled token allows one attempt.
         let token = CancellationGuard::default().create_token();

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use slotsim_backend::RealBackend;
 use slotsim_channel::Client;
 use slotsim_checkpoint::{PartEncoder, PartStore};
 use slotsim_clock::{ClockTable, FlushRecordTable};
@@ -18,12 +19,12 @@ use slotsim_control::layout::{Durability, Layout, create_directory, retry_step_w
 use slotsim_control::setup::write_node_files;
 use slotsim_input_log::LoggedInput;
 use slotsim_node::{DecodedGenesis, EventLogError, Genesis};
-use slotsim_regeneration::{RegenerationClient, Regenerator};
+use slotsim_regeneration::{HostStores, RegenerationClient, Regenerator};
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::Measurement;
 use slotsim_scenario::TimedNodeAction;
 use slotsim_store::{DamagePlanFile, DiskFault, StoreError, apply_disk_fault};
-use slotsim_supervisor::{Lineage, LossCause, Party};
+use slotsim_supervisor::{LossCause, Party};
 use slotsim_types::{Config, NodeId, ProtocolTime};
 
 use super::clock::ProtocolClock;
@@ -34,7 +35,6 @@ use super::read_barrier::ReadBarrier;
 use super::stores::HostedStores;
 use super::working_directory::WorkingDirectory;
 use crate::checkpoint_failures::CheckpointFailures;
-use crate::rebuild_hosts::{RunHosts, start_regenerator};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -104,26 +104,33 @@ impl JobContext {
         })?;
         let genesis = DecodedGenesis::decode(Genesis::clone(&self.genesis))?;
         if self.clock.is_some() {
-            let regenerator = retry_step_while_full(|| start_regenerator(&self.layout, &genesis))?;
+            let regenerator = retry_step_while_full(|| self.start_regenerator(&genesis))?;
             self.regenerator.get_or_init(|| regenerator);
         }
         // Every process writes it again, so neither a power loss nor another version can leave an invalid one.
         genesis.write_cache(&self.layout.get_genesis_cache_path(self.host_index))
     }
 
+    fn start_regenerator(&self, genesis: &DecodedGenesis) -> Result<Regenerator> {
+        let backend = RealBackend::from_key_table(self.config.clone(), genesis.keys.clone(), [])?;
+        let (layout, config) = (self.layout.clone(), self.config.clone());
+        let stores = HostStores {
+            config: config.clone(),
+            run_directory: layout.get_root().into(),
+            get_data_directory: Box::new(move |node| layout.get_node_arguments(&config, node).data_directory),
+            input_log_path: Some(self.input_log.get_path()),
+        };
+        Regenerator::start(stores, Arc::new(backend))
+            .with_context(|| format!("cannot start the regeneration service in {}", self.layout.get_root().display()))
+    }
+
     pub fn get_regenerator(&self) -> Result<&Regenerator> {
         self.regenerator.get().context("only an admitted host on the protocol clock has a regenerator")
     }
 
-    /// Returns whether a rebuild on any host may still read shards that a fault or retention would delete.
-    pub fn are_shards_needed(&self) -> bool {
-        self.regenerator.get().is_some_and(Regenerator::are_shards_needed)
-    }
-
-    /// Returns the sources of a rebuild in the last generation of `lineage`.
-    pub fn connect_hosts(&self, lineage: &Lineage) -> Arc<RunHosts> {
-        let cluster = self.bundle.as_ref().map(|bundle| &bundle.cluster);
-        RunHosts::new_for_host((&self.layout, &self.config), cluster, lineage, self.host_index)
+    /// See [`Regenerator::can_damage_store`].
+    pub fn can_damage_store(&self, node: NodeId) -> bool {
+        self.regenerator.get().is_none_or(|regenerator| regenerator.can_damage_store(node))
     }
 
     /// Iterates over clients of the other hosts among `parties`.

@@ -260,13 +260,12 @@ fn run_host(
         true => iter_nodes(config).step_by(plan.iter_remaining_hosts().count() + 1).collect(),
         false => plan.list_host_nodes(config, host_index),
     };
-    let other_indices = plan.iter_remaining_hosts().filter(|&index| index != host_index);
-    let other_hosts = Vec::from_iter(other_indices.map(|index| plan.list_host_nodes(config, index)));
+    let other_host_count = plan.iter_remaining_hosts().filter(|&index| index != host_index).count();
     let estimate_usage = || {
         Preflight::estimate_in_cluster(
             &host.scenario,
             &nodes,
-            &other_hosts,
+            other_host_count,
             plan.clock,
             plan.checkpoint_interval,
             first_slot,

@@ -1,4 +1,4 @@
-//! The directories of nodes that a host has handed to another. They stay until their stores have been rebuilt there.
+//! The directories of nodes that a host has handed to another.
 //!
 //! If the replay of the move differs, the nodes return to them. They therefore keep their names until a later checkpoint.
 
@@ -11,7 +11,6 @@ use slotsim_supervisor::{GenerationId, Lineage, StoreReport};
 use slotsim_types::NodeId;
 
 use super::jobs::JobContext;
-use crate::moved_stores::{get_moved_path, get_moved_store_path};
 
 /// Returns each node that has left the host `host_index` and has not returned, with the generation of that move.
 fn list_departures(lineage: &Lineage, host_index: usize) -> BTreeMap<NodeId, GenerationId> {
@@ -30,25 +29,12 @@ impl JobContext {
     pub fn isolate_moved_nodes(&self, lineage: &Lineage, last_generation: GenerationId) -> Result<()> {
         let parent = self.layout.get_moved_nodes_directory();
         for (node, generation) in list_departures(lineage, self.host_index) {
-            let (source, target) =
-                (self.layout.get_node_directory(&self.config, node), get_moved_path(&self.layout, node, generation));
+            let source = self.layout.get_node_directory(&self.config, node);
+            let target = parent.join(format!("node-{node}-generation-{}", generation.number));
             if generation <= last_generation && source.exists() && !target.exists() {
                 create_directory(&parent)?;
                 fs::rename(&source, target).with_context(|| format!("cannot rename {}", source.display()))?;
             }
-        }
-        Ok(())
-    }
-
-    /// Renames the store that `node`, which returns in `generation`, has left here since the checkpoint. The spare shards of
-    /// that checkpoint rely on it.
-    pub fn isolate_previous_store(&self, node: NodeId, generation: GenerationId) -> Result<()> {
-        let source = self.layout.get_node_arguments(&self.config, node).data_directory;
-        let directory = get_moved_path(&self.layout, node, generation);
-        let target = get_moved_store_path(&directory);
-        if source.exists() && !target.exists() {
-            create_directory(&directory)?;
-            fs::rename(&source, target).with_context(|| format!("cannot rename {}", source.display()))?;
         }
         Ok(())
     }
@@ -67,13 +53,9 @@ impl JobContext {
         nodes.map(read_store).filter_map(Result::transpose).collect()
     }
 
-    /// Call it when a checkpoint is complete. What a failure or a rebuild leaves only takes space, until the next call.
+    /// Call it when a checkpoint is complete. What a failure leaves only takes space, until the next call.
     pub fn remove_moved_directories(&self) {
-        // The list comes first, because a replay adds to it only once the shards are needed.
         let entries = fs::read_dir(self.layout.get_moved_nodes_directory()).into_iter().flatten().flatten();
-        let paths = Vec::from_iter(entries.map(|entry| entry.path()));
-        if !self.are_shards_needed() {
-            paths.iter().for_each(|path| _ = fs::remove_dir_all(path));
-        }
+        entries.for_each(|entry| _ = fs::remove_dir_all(entry.path()));
     }
 }

@@ -122,7 +122,7 @@ impl JobContext {
         }
         let catalogs =
             Vec::from_iter(catalogs.iter().map(|(catalog, restore_files)| CatalogPart { catalog, restore_files }));
-        if let Err(error) = self.get_regenerator()?.start_replay(self.connect_hosts(lineage), nodes, &catalogs) {
+        if let Err(error) = self.get_regenerator()?.start_replay(nodes, &catalogs) {
             return self.classify_error(error, &replay.checkpoint, &owners);
         }
         Ok(Preparation::Ready(parts, guide_state))
@@ -132,7 +132,7 @@ impl JobContext {
     pub fn prepare_replay(&self, lineage: &Lineage, nodes: &[NodeId], stopped_nodes: &[NodeId]) -> Result<Preparation> {
         let (generation, start) = lineage.generations.last().context("the lineage is empty")?;
         let replay = start.get_replay().context("the generation has no replay")?;
-        let (checkpoint, node_hosts) = (replay.checkpoint.id, lineage.list_node_hosts_at(replay.checkpoint.id));
+        let checkpoint = replay.checkpoint.id;
         let preparation = self.load_checkpoint(lineage, nodes)?;
         // A stamp would make an invalid store valid, and an admission-only generation does not list those.
         if !matches!(preparation, Preparation::Ready(..)) || start.is_admission_only() {
@@ -143,9 +143,6 @@ impl JobContext {
         stopped_nodes.par_iter().try_for_each(|&node| {
             let loss = start.losses.get(&node);
             if let Some(&cause) = loss {
-                if node_hosts[node.as_usize()] == self.host_index && start.moves.iter().any(|it| it.node == node) {
-                    self.isolate_previous_store(node, generation.id)?;
-                }
                 self.stores.rename_store(node, cause)?;
                 if checkpoint != CheckpointId::GENESIS {
                     mark_unrebuilt(&self.layout.get_node_arguments(&self.config, node).data_directory)?;

@@ -12,7 +12,7 @@ use borsh::BorshDeserialize;
 use parking_lot::{Condvar, Mutex};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use slotsim_agent::audit::{ShardSearch, Stores};
+use slotsim_agent::audit::{ShardHolders, ShardSearch, Stores};
 use slotsim_agent::messages::{HostReport, Request};
 use slotsim_channel::Client;
 use slotsim_clock::ClockMode;
@@ -411,12 +411,26 @@ impl Stores for ClusterClient {
     }
 
     fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap> {
-        let mut holders = vec![Bitmap::default(); payloads.len()];
-        let create_request = |validators| Request::Holders { validators, payloads: payloads.to_vec(), search };
-        for shares in self.request_from_owners::<Vec<Bitmap>>(validators, create_request) {
-            holders.iter_mut().zip(shares).for_each(|(holders, share)| holders.union_with(&share));
+        self.audit_holders(validators, payloads, search, Slot::GENESIS).into_iter().map(|it| it.holders).collect()
+    }
+
+    fn audit_holders(
+        &self,
+        validators: &Bitmap,
+        payloads: &[PayloadId],
+        search: ShardSearch,
+        audited_slot: Slot,
+    ) -> Vec<ShardHolders> {
+        let mut totals = vec![ShardHolders::default(); payloads.len()];
+        let create_request =
+            |validators| Request::Holders { validators, payloads: payloads.to_vec(), search, audited_slot };
+        for shares in self.request_from_owners::<Vec<ShardHolders>>(validators, create_request) {
+            for (total, share) in totals.iter_mut().zip(shares) {
+                total.holders.union_with(&share.holders);
+                total.lost.union_with(&share.lost);
+            }
         }
-        holders
+        totals
     }
 
     fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)> {

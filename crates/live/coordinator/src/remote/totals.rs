@@ -13,6 +13,8 @@ pub fn merge_totals(known: &HostState, previous: &HostState, report: &HostState)
         ..report.clone()
     };
     let base = if previous.process_id == report.process_id { previous } else { report };
+    let lost_counts = known.regenerated_shards.combine_counts(base.regenerated_shards, u64::saturating_sub);
+    state.regenerated_shards += lost_counts;
     if known.measured_wall_duration > base.measured_wall_duration {
         state.cpu_time = state.cpu_time.add_scaled(known.cpu_time, 1.0).add_scaled(base.cpu_time, -1.0);
         state.measured_duration += known.measured_duration - base.measured_duration;

@@ -1,8 +1,9 @@
-//! Reads the nodes' stores only outside replays.
+//! Reads the nodes' stores only outside replays, and has a replay write the shards again that are lost before their audit.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use slotsim_agent::audit::{ShardSearch, Stores};
 use slotsim_types::{Bitmap, ChainSegment, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
 
@@ -15,11 +16,27 @@ pub struct GatedStores {
     checkpoints: Arc<CheckpointKeeper>,
     /// Why the result of a read says nothing about the stores.
     failure: OnceLock<String>,
+    /// The payloads up to this slot have had their first audit.
+    pub audited_slot: Mutex<Slot>,
+    /// The latest slot whose lost shards a replay has written again.
+    replayed_slot: Mutex<Slot>,
 }
 
 impl GatedStores {
     pub fn new(stores: Arc<dyn Stores>, gate: Arc<ReplayGate>, checkpoints: Arc<CheckpointKeeper>) -> GatedStores {
-        GatedStores { stores, gate, checkpoints, failure: OnceLock::new() }
+        let (failure, audited_slot, replayed_slot) = Default::default();
+        GatedStores { stores, gate, checkpoints, failure, audited_slot, replayed_slot }
+    }
+
+    /// Returns false if the shards of `slot` have had their replay, so that their absence is a finding.
+    fn replay_lost_shards(&self, slot: Slot) -> bool {
+        let mut replayed_slot = self.replayed_slot.lock();
+        if slot <= *replayed_slot || !self.gate.plan.get_copy().can_replay() {
+            return false;
+        }
+        *replayed_slot = slot;
+        self.gate.request_replay();
+        true
     }
 
     /// Repeats `read` until no replay has overlapped it.
@@ -57,7 +74,14 @@ impl Stores for GatedStores {
     }
 
     fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap> {
-        self.read_stores(|stores| stores.list_holders(validators, payloads, search))
+        let audited_slot = *self.audited_slot.lock();
+        loop {
+            let lists = self.read_stores(|stores| stores.audit_holders(validators, payloads, search, audited_slot));
+            let lost_slots = payloads.iter().zip(&lists).filter(|(_, it)| !it.lost.is_empty()).map(|(it, _)| it.slot);
+            if !lost_slots.max().is_some_and(|slot| self.replay_lost_shards(slot)) {
+                return lists.into_iter().map(|it| it.holders).collect();
+            }
+        }
     }
 
     fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)> {

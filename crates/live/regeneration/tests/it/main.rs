@@ -1,176 +1,147 @@
-//! Rebuilds stores after the loss of a host and after real damage, and counts the surviving shards.
+//! Regenerates stores after the loss of a host, after real damage, and at the start of a segment.
 
+mod chain;
 mod cluster;
 #[path = "../../../store/tests/common/mod.rs"]
 mod common;
-mod lost_payloads;
 mod moves;
-mod spare_shards;
+mod recipes;
+mod segments;
 
-use cluster::{Cluster, LOST_NODES, wait_until};
-use slotsim_regeneration::{
-    CatalogPart, HostRequest, RegenerationClient, ShardSources, check_shard_counts, is_unrebuilt, list_unexpired_slots,
-};
+use cluster::{Cluster, LOST_NODES, SETTINGS, Settings, complete_read, count_shards, start_cluster, wait_until};
+use slotsim_regeneration::{CatalogPart, Holdings, LackingShards, RegenerationCounts, StateSource, is_unrebuilt};
 use slotsim_store::{DiskFault, apply_disk_fault};
 use slotsim_types::*;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::{Arc, Barrier};
 
 const NODE: NodeId = NodeId(1);
 const CHAIN_FILE: &str = "chain-0000000000";
 const SHARD_FILE: &str = "shards-0000000000";
 
-fn start_cluster(payload_bytes: u32) -> Cluster {
-    let mut cluster = Cluster::start(None, payload_bytes);
-    cluster.commit_everywhere(1..=50);
-    cluster
-}
-
-fn wait_for_rebuild(cluster: &Cluster) {
-    wait_until("the rebuild completes", || {
-        cluster.regenerators[0].is_complete() && !cluster.regenerators[0].are_shards_needed()
-    });
-    cluster.regenerators[0].check_shards().unwrap();
-}
-
 #[test]
-fn lost_stores_read_as_before_at_once_and_get_their_files_back_from_one_decoding_of_each_payload() {
-    let mut cluster = start_cluster(3000);
+fn lost_stores_read_as_before_at_once_and_get_their_files_back_from_one_generation_of_each_payload() {
+    let mut cluster = start_cluster(SETTINGS);
     let expected_reads = LOST_NODES.map(|node| cluster.read_store(node));
     let expected_files = LOST_NODES.map(|node| cluster.read_files(node));
-    let proven_count = list_unexpired_slots(&cluster.config, &*cluster.create_hosts(0..7)).unwrap().len();
     cluster.lose_host();
     assert_eq!(LOST_NODES.map(|node| cluster.read_store(node)), expected_reads);
-    assert_eq!(cluster.network.requested_payload_count.swap(0, Ordering::SeqCst), proven_count);
+    let proven_count = (1..50).filter(|&slot| chain::is_proven(Slot(slot))).count() as u64;
+    assert_eq!(cluster.regenerators[0].get_step_count(), proven_count + 1, "node 4 lacks one payload in between");
     assert!(!cluster.get_directory(LOST_NODES[0]).join(CHAIN_FILE).exists(), "a replay has written the archive");
 
-    cluster.finish_replay();
-    wait_for_rebuild(&cluster);
+    cluster.finish_replay(&LOST_NODES);
+    cluster.wait_for_regeneration();
     assert_eq!(LOST_NODES.map(|node| cluster.read_files(node)), expected_files);
-    assert_eq!(cluster.network.requested_payload_count.load(Ordering::SeqCst), proven_count);
+    let unplanned_failure = 2 * expected_files.iter().map(count_shards).sum::<u64>();
+    assert_eq!(cluster.regenerators[0].get_counts(), RegenerationCounts { unplanned_failure, ..Default::default() });
     assert!(!LOST_NODES.iter().any(|&node| is_unrebuilt(&cluster.get_directory(node))));
     assert_eq!(cluster.regenerators[0].take_damaged_nodes(), []);
 }
 
 #[test]
-fn rebuild_that_a_failed_replay_has_interrupted_ends_while_the_nodes_are_down() {
-    let mut cluster = start_cluster(3000);
+fn regeneration_that_a_failed_replay_has_interrupted_ends_while_the_nodes_are_down() {
+    let mut cluster = start_cluster(SETTINGS);
     let expected = LOST_NODES.map(|node| cluster.read_files(node));
     cluster.lose_host();
     LOST_NODES.iter().for_each(|node| cluster.stores.remove(node).unwrap().finish_replay(None).unwrap());
-    let catalog = cluster.regenerators[0].save_catalog(ProtocolTime::from_nanos(2)).unwrap();
+    let catalog = cluster.regenerators[0].save_catalog().unwrap();
     let part = CatalogPart { catalog: &catalog, restore_files: &|_| panic!("the host has every entry") };
-    cluster.regenerators[0].start_replay(cluster.create_hosts(0..7), &LOST_NODES, &[part]).unwrap();
+    cluster.regenerators[0].start_replay(&LOST_NODES, &[part]).unwrap();
     assert!(!cluster.get_directory(LOST_NODES[0]).join(SHARD_FILE).exists());
 
-    cluster.regenerators[0].rebuild_from_checkpoint();
-    wait_for_rebuild(&cluster);
+    cluster.regenerators[0].regenerate_from_checkpoint();
+    cluster.wait_for_regeneration();
     assert_eq!(LOST_NODES.map(|node| cluster.read_files(node)), expected);
     assert!(!LOST_NODES.iter().any(|&node| is_unrebuilt(&cluster.get_directory(node))));
 }
 
-/// A host of thousands of unrebuilt stores gets more queries than it can start threads.
 #[test]
-fn queries_for_shards_share_their_threads() {
-    let mut cluster = start_cluster(3000);
-    let payload_count = list_unexpired_slots(&cluster.config, &*cluster.create_hosts(0..7)).unwrap().len();
+fn more_queries_than_connections_get_an_answer_while_a_payload_is_pending() {
+    let mut cluster = start_cluster(SETTINGS);
+    cluster.block_generation();
     cluster.lose_host();
-    cluster.network.requesting_threads.lock().unwrap().clear();
-    cluster.read_store(LOST_NODES[2]);
-    let thread_count = cluster.network.requesting_threads.lock().unwrap().len();
-    assert!((1..payload_count).contains(&thread_count), "{thread_count} threads decoded {payload_count} payloads");
-}
-
-#[test]
-fn more_queries_than_connections_get_an_answer_while_a_decoding_waits() {
-    let mut cluster = start_cluster(3000);
-    cluster.lose_host();
-    let (node, payload, network) = (LOST_NODES[2], cluster.chain[0].1.get_id(), cluster.network.clone());
-    let (reader, guard) = (cluster.stores[&node].get_reader(), network.response_lock.lock().unwrap());
-    let client = RegenerationClient::connect(cluster.get_root(node)).unwrap();
+    let (node, payload) = (LOST_NODES[2], cluster.get_payload_id(1));
+    let (reader, client) = (cluster.stores[&node].get_reader(), cluster.connect_client(node));
     std::thread::scope(|scope| {
         let readers = Vec::from_iter((0..120).map(|_| scope.spawn(|| reader.read_shard(payload))));
         assert!(client.is_replaying().unwrap());
         assert!(readers.into_iter().all(|it| it.join().unwrap().unwrap_err().is_rebuild_pending()));
     });
-    drop(guard);
-    wait_until("the shard is decoded", || reader.read_shard(payload).is_ok_and(|shard| shard.is_some()));
+    cluster.write_input_log(&[]);
+    assert!(complete_read(|| reader.read_shard(payload)).is_some());
 }
 
 #[test]
-fn rebuild_waits_for_an_unreachable_host_while_the_store_restarts_and_is_audited() {
-    let (mut cluster, node) = (start_cluster(3000), LOST_NODES[0]);
+fn regeneration_repeats_a_failed_step_while_the_store_restarts_and_is_audited() {
+    let (mut cluster, node) = (start_cluster(SETTINGS), LOST_NODES[0]);
     let expected_files = cluster.read_files(node);
-    cluster.network.is_partitioned.store(true, Ordering::SeqCst);
+    cluster.block_generation();
     cluster.lose_host();
-    cluster.finish_replay();
-    wait_until("the rebuild waits", || {
-        cluster.regenerators[0].get_wait_cause().is_some_and(|it| it.contains("host 1"))
+    cluster.finish_replay(&LOST_NODES);
+    wait_until("the regeneration waits", || {
+        cluster.regenerators[0].get_wait_cause().is_some_and(|it| it.contains("magic number"))
     });
-    let get_payload = |slot| cluster.chain.iter().find(|it| it.0.slot == Slot(slot)).unwrap().1.get_id();
-    assert!(cluster.stores[&node].read(Read::Shard(get_payload(1))).unwrap_err().is_rebuild_pending());
-    let client = RegenerationClient::connect(cluster.get_root(node)).unwrap();
-    let holders = client.filter_holders(Bitmap::from_iter(LOST_NODES), get_payload(31)).unwrap();
-    assert_eq!(Vec::from_iter(holders.iter()), LOST_NODES[1..]);
+    assert!(cluster.stores[&node].read(Read::Shard(cluster.get_payload_id(1))).unwrap_err().is_rebuild_pending());
+    assert_eq!(Vec::from_iter(cluster.report_lacking_shards(&LOST_NODES, 31, 49).regenerable.iter()), LOST_NODES[1..]);
     cluster.stores.remove(&node);
     cluster.open_store(node);
     assert_eq!(cluster.stores[&node].get_loss_description(), None);
     assert!(!cluster.regenerators[0].is_complete() && is_unrebuilt(&cluster.get_directory(node)));
+    assert_eq!([node, NODE].map(|node| cluster.regenerators[0].can_damage_store(node)), [false, true]);
 
-    cluster.network.is_partitioned.store(false, Ordering::SeqCst);
-    wait_for_rebuild(&cluster);
+    cluster.write_input_log(&[]);
+    cluster.wait_for_regeneration();
     assert_eq!(cluster.read_files(node), expected_files);
 }
 
 #[test]
-fn rebuild_names_the_payload_of_which_too_few_shards_remain() {
-    let mut cluster = start_cluster(3000);
-    cluster.lose_host();
-    for (node, name) in
-        [2, 3].into_iter().flat_map(|index| [SHARD_FILE, "log-0", "log-1"].map(|name| (NodeId(index), name)))
-    {
-        fs::remove_file(cluster.get_directory(node).join(name)).unwrap();
-    }
-    cluster.finish_replay();
-    wait_until("the rebuild fails", || cluster.regenerators[0].check_shards().is_err());
-    let message = format!("{:#}", cluster.regenerators[0].check_shards().unwrap_err());
-    assert!(message.contains("2 shards of the payload of slot") && message.contains("3 are required"), "{message}");
+fn later_audit_finds_the_files_restored_although_no_store_has_a_shard() {
+    let cluster = start_cluster(SETTINGS);
+    (0..7).for_each(|index| fs::remove_file(cluster.get_directory(NodeId(index)).join(SHARD_FILE)).unwrap());
+    let (nodes, payload) = (Bitmap::from_iter(cluster.list_nodes(0)), cluster.get_payload_id(1));
+    cluster.connect_client(NODE).restore_shards(nodes, payload).unwrap();
+    let shard = cluster.stores[&NODE].get_reader().read_stored_shard(payload).unwrap();
+    assert_eq!(shard, Some(cluster.chain[0].payload.get_shard(NODE)));
+    assert_eq!(cluster.regenerators[0].get_counts(), RegenerationCounts { store_damage: 2, ..Default::default() });
 }
 
 #[test]
-fn final_audit_counts_an_absent_shard_only_once_it_is_rebuilt() {
-    for (damaged_count, expected_count) in [(4, 2), (5, 0)] {
-        let cluster = start_cluster(3000);
-        for node in (0..damaged_count).map(NodeId) {
-            for name in [SHARD_FILE, "log-0", "log-1"] {
-                fs::remove_file(cluster.get_directory(node).join(name)).unwrap();
-            }
-        }
-        let (nodes, payload) = (Bitmap::from_iter(cluster.list_nodes(0)), cluster.chain[0].1.get_id());
-        let client = RegenerationClient::connect(cluster.get_root(NODE)).unwrap();
-        assert_eq!(client.restore_shards(nodes, payload).unwrap().iter().count(), expected_count);
-        let reader = slotsim_store::Reader::open(&cluster.get_directory(NODE), cluster.config.clone(), NODE);
-        assert_eq!(reader.read_shard(payload).unwrap().is_some(), expected_count > 0);
-    }
+fn shard_is_not_written_before_its_first_audit_which_learns_of_its_loss() {
+    let mut cluster = Cluster::start(SETTINGS);
+    cluster.commit_everywhere(1..=50);
+    cluster.set_audited_slot(40);
+    let (expected_files, payload) = (cluster.read_files(NODE), cluster.get_payload_id(41));
+    fs::remove_file(cluster.get_directory(NODE).join(SHARD_FILE)).unwrap();
+    assert_eq!(cluster.read_store(NODE).1[..42], expected_files.1[..42]);
+    cluster.connect_client(NODE).restore_shards(Bitmap::from_iter([NODE]), payload).unwrap();
+    cluster.wait_for_regeneration();
+    assert_eq!(count_shards(&cluster.read_files(NODE)), count_shards(&expected_files) - 6);
+    let expected = LackingShards { unaudited: Bitmap::from_iter([NODE]), ..Default::default() };
+    assert_eq!(cluster.report_lacking_shards(&[NodeId(0), NODE], 41, 40), expected);
+    assert!(cluster.connect_backup(NODE).backup.unwrap().has_pending_damage());
+
+    cluster.set_audited_slot(49);
+    cluster.wait_for_regeneration();
+    assert_eq!(cluster.read_files(NODE), expected_files);
+    assert!(!cluster.connect_backup(NODE).backup.unwrap().has_pending_damage());
 }
 
 #[test]
-fn read_of_a_shard_that_only_the_replay_has_written_is_no_shortage() {
-    let (mut cluster, node) = (start_cluster(3000), LOST_NODES[0]);
+fn client_reads_a_shard_that_only_the_replay_has_written() {
+    let (mut cluster, node) = (start_cluster(SETTINGS), LOST_NODES[0]);
     cluster.lose_host();
     cluster.commit_blocks(node, 51..=60);
-    let payload = cluster.chain.windows(2).rfind(|pair| pair[1].0.parent_proof.is_some() && pair[1].0.slot <= Slot(60));
-    let result = cluster.stores[&node].get_reader().read_shard(payload.unwrap()[0].1.get_id());
-    assert!(result.unwrap_err().is_rebuild_pending());
-    cluster.regenerators[0].check_shards().unwrap();
+    let (reader, entry) = (cluster.stores[&node].get_reader(), &cluster.chain[cluster.chain.len() - 2]);
+    assert_eq!(complete_read(|| reader.read_shard(entry.payload.get_id())), Some(entry.payload.get_shard(node)));
 }
 
 #[test]
-fn real_damage_changes_no_read_and_is_rebuilt_and_listed_once() {
-    let (other_timeline, mut intact) = (start_cluster(3001), start_cluster(3000));
+fn real_damage_changes_no_read_and_is_repaired_and_listed_once() {
+    let (other_timeline, mut intact) =
+        (start_cluster(Settings { payload_bytes: 3001, ..SETTINGS }), start_cluster(SETTINGS));
     intact.commit_blocks(NODE, 51..=60);
     let flip_byte = |path: &Path| {
         let mut bytes = fs::read(path).unwrap();
@@ -182,57 +153,68 @@ fn real_damage_changes_no_read_and_is_rebuilt_and_listed_once() {
         |path: &Path| _ = fs::copy(other_timeline.get_directory(NODE).join(path.file_name().unwrap()), path).unwrap();
     let damages: [&dyn Fn(&Path); 3] = [&flip_byte, &delete_file, &copy_other_timeline];
     for (index, name) in (0..damages.len()).flat_map(|index| [(index, CHAIN_FILE), (index, SHARD_FILE)]) {
-        let (mut cluster, case) = (start_cluster(3000), format!("damage {index} of {name}"));
+        let (mut cluster, case) = (start_cluster(SETTINGS), format!("damage {index} of {name}"));
         damages[index](&cluster.get_directory(NODE).join(name));
         cluster.commit_everywhere(51..=60);
+        cluster.set_audited_slot(59);
         assert_ne!(cluster.read_files(NODE), intact.read_files(NODE), "{case}");
         assert_eq!(cluster.read_store(NODE), intact.read_store(NODE), "{case}");
         assert_eq!(cluster.stores.get_mut(&NODE).unwrap().take_damage().unwrap(), [], "{case}");
-        wait_for_rebuild(&cluster);
+        cluster.wait_for_regeneration();
         assert_eq!(cluster.read_files(NODE), intact.read_files(NODE), "{case}");
         assert_eq!(cluster.regenerators[0].take_damaged_nodes(), [NODE], "{case}");
     }
 }
 
-/// The rebuild writes the chain of a range before it asks for its shards.
+/// The regenerator writes the chain of a range before it generates its shards.
 #[test]
-fn damage_to_entries_that_the_running_rebuild_has_written_is_rebuilt_and_listed() {
-    let (mut cluster, node) = (start_cluster(3000), LOST_NODES[0]);
-    let (expected_files, network) = (cluster.read_files(node), cluster.network.clone());
+fn damage_to_entries_that_the_running_regeneration_has_written_is_repaired_and_listed() {
+    let (mut cluster, node) = (Cluster::start(Settings { slot_count: 80, ..SETTINGS }), LOST_NODES[0]);
+    // The regenerator waits at this barrier when it asks for a state, and again before it continues.
+    let barrier = Arc::new(Barrier::new(2));
+    let source_barrier = barrier.clone();
+    let states: StateSource = Arc::new(move |_| {
+        (0..2).for_each(|_| _ = source_barrier.wait());
+        Ok(None)
+    });
+    cluster.regenerators[0].load_holdings(&[], &Holdings::new(), Some(states)).unwrap();
+    cluster.commit_blocks(node, 1..=70);
+    let shard_file = fs::read(cluster.get_directory(node).join(SHARD_FILE)).unwrap();
+    cluster.commit_blocks(node, 71..=80);
+    let (expected_files, checkpoint) = (cluster.read_files(node), cluster.take_checkpoint());
     let request = Read::Chain { after_slot: Slot(2), limit: 1 };
-    cluster.lose_host();
-    let response_guard = network.response_lock.lock();
-    network.requesting_threads.lock().unwrap().clear();
-    cluster.finish_replay();
-    wait_until("the rebuild asks for shards", || !network.requesting_threads.lock().unwrap().is_empty());
+    cluster.start_replay(&checkpoint, &LOST_NODES, [1, 1, 1, 1, 0, 0, 0]);
+    fs::write(cluster.get_directory(node).join(SHARD_FILE), shard_file).unwrap();
+    cluster.finish_replay(&LOST_NODES);
+    barrier.wait();
     let chain = fs::File::options().write(true).open(cluster.get_directory(node).join(CHAIN_FILE)).unwrap();
     // Erases the index entry of slot 3.
     chain.write_all_at(&[0; 12], 8 + 12 * 3).unwrap();
     let Ok(ReadResult::Chain(segment)) = cluster.stores[&node].read(request) else { panic!("{request:?} failed") };
-    assert_eq!(segment.unwrap().blocks, [cluster.chain[2].0.clone()]);
+    assert_eq!(segment.unwrap().blocks, [cluster.chain[2].block.clone()]);
 
-    drop(response_guard);
-    wait_for_rebuild(&cluster);
-    assert!(cluster.read_files(node) == expected_files, "the rebuild has ended with known damage");
+    barrier.wait();
+    cluster.wait_for_regeneration();
+    assert!(cluster.read_files(node) == expected_files, "the regeneration has ended with known damage");
     assert_eq!(cluster.regenerators[0].take_damaged_nodes(), [node]);
 }
 
 #[test]
-fn scrub_has_damage_rebuilt_that_no_read_finds() {
-    let mut cluster = start_cluster(3000);
+fn scrub_has_damage_repaired_that_no_read_finds() {
+    let mut cluster = start_cluster(SETTINGS);
     let expected_files = cluster.read_files(NODE);
     fs::remove_file(cluster.get_directory(NODE).join(SHARD_FILE)).unwrap();
     wait_until("the scrub finds the damage", || {
         assert_eq!(cluster.stores.get_mut(&NODE).unwrap().take_damage().unwrap(), []);
         cluster.regenerators[0].take_damaged_nodes() == [NODE]
     });
-    wait_for_rebuild(&cluster);
+    cluster.wait_for_regeneration();
     assert_eq!(cluster.read_files(NODE), expected_files);
 }
 
 #[test]
 fn short_store_with_a_damaged_shard_is_not_verified_at_its_opening() {
-    let mut cluster = start_cluster(3000);
+    let mut cluster = start_cluster(SETTINGS);
     // Two openings leave no shard in the log.
     for _ in 0..3 {
         cluster.stores.remove(&NODE);
@@ -243,35 +225,33 @@ fn short_store_with_a_damaged_shard_is_not_verified_at_its_opening() {
 }
 
 #[test]
-fn damage_is_pending_from_its_detection_until_every_shard_is_rebuilt_also_across_a_replay() {
+fn damage_is_pending_from_its_detection_until_every_shard_is_repaired_also_across_a_replay() {
     for has_replay in [false, true] {
-        let mut cluster = start_cluster(3000);
-        let (expected_files, network) = (cluster.read_files(NODE), cluster.network.clone());
+        let mut cluster = start_cluster(SETTINGS);
+        let expected_files = cluster.read_files(NODE);
         let [backup, intact_backup] = [NODE, NodeId(0)].map(|node| cluster.connect_backup(node).backup.unwrap());
-        let response_guard = network.response_lock.lock();
+        cluster.block_generation();
         fs::remove_file(cluster.get_directory(NODE).join(SHARD_FILE)).unwrap();
-        let payload = cluster.chain[0].1.get_id();
-        let client = RegenerationClient::connect(cluster.get_root(NODE)).unwrap();
-        assert!(!client.filter_holders(Bitmap::from_iter([NODE]), payload).unwrap().is_empty());
+        assert!(!cluster.report_lacking_shards(&[NODE], 1, 49).regenerable.is_empty());
         assert!(backup.has_pending_damage() && !intact_backup.has_pending_damage());
         if has_replay {
             cluster.lose_host();
             assert!(backup.has_pending_damage());
             cluster.stores.remove(&NODE);
             cluster.open_store(NODE);
-            cluster.finish_replay();
+            cluster.finish_replay(&LOST_NODES);
         }
-        drop(response_guard);
-        wait_until("the damage is rebuilt", || !backup.has_pending_damage());
+        cluster.write_input_log(&[]);
+        wait_until("the damage is repaired", || !backup.has_pending_damage());
         assert!(cluster.read_files(NODE) == expected_files, "has_replay: {has_replay}");
     }
 }
 
 #[test]
-fn injected_damage_is_not_rebuilt_and_does_not_depend_on_real_damage() {
+fn injected_damage_is_not_regenerated_and_does_not_depend_on_real_damage() {
     for fault in [DiskFault::Empty, DiskFault::Stale { slot_count: 9 }, DiskFault::Corrupt { seed: 1 }] {
         let contents = [false, true].map(|is_damaged| {
-            let mut cluster = start_cluster(3000);
+            let mut cluster = start_cluster(SETTINGS);
             let (directory, undamaged_contents) = (cluster.get_directory(NODE), cluster.read_store(NODE));
             // Two openings leave no block in the log.
             for _ in 0..2 {
@@ -285,7 +265,7 @@ fn injected_damage_is_not_rebuilt_and_does_not_depend_on_real_damage() {
                 .unwrap();
             cluster.open_store(NODE);
             assert_ne!(cluster.read_store(NODE), undamaged_contents, "{fault:?}");
-            wait_for_rebuild(&cluster);
+            cluster.wait_for_regeneration();
             assert!(is_damaged || cluster.regenerators[0].take_damaged_nodes().is_empty(), "{fault:?}");
             (cluster.read_store(NODE), cluster.read_files(NODE))
         });
@@ -295,16 +275,17 @@ fn injected_damage_is_not_rebuilt_and_does_not_depend_on_real_damage() {
 
 #[test]
 fn catalog_that_a_restart_reads_from_the_stores_restores_them_exactly() {
-    let mut cluster = start_cluster(3000);
+    let mut cluster = start_cluster(SETTINGS);
     let expected_reads = LOST_NODES.map(|node| cluster.read_store(node));
-    cluster.regenerators[2].restart_from_stores(cluster.create_hosts(0..7), &LOST_NODES).unwrap();
+    cluster.regenerators[2].restart_from_stores(&LOST_NODES).unwrap();
     cluster.lose_host();
     assert_eq!(LOST_NODES.map(|node| cluster.read_store(node)), expected_reads);
 }
 
 #[test]
-fn retention_keeps_only_the_expired_shards_that_a_lagging_store_needs() {
-    let (mut cluster, lagging_node) = (Cluster::start(Some(16), 3000), LOST_NODES[0]);
+fn lagging_store_gets_the_shards_back_that_every_other_store_has_deleted() {
+    let (mut cluster, lagging_node) =
+        (Cluster::start(Settings { custody_retention_slots: Some(16), ..SETTINGS }), LOST_NODES[0]);
     cluster.commit_everywhere(1..=20);
     let snapshot = common::create_payload_id(Slot(48), SNAPSHOT_BYTES);
     let aggregate = common::create_aggregate(&cluster.config, SnapshotCertificate::create_statement(&snapshot));
@@ -319,56 +300,17 @@ fn retention_keeps_only_the_expired_shards_that_a_lagging_store_needs() {
             wait_until("expired shards are deleted", || {
                 cluster.stores.remove(&node);
                 cluster.open_store(node);
-                !cluster.get_directory(node).join("shards-0000000032").exists()
+                [SHARD_FILE, "shards-0000000032"].iter().all(|name| !cluster.get_directory(node).join(name).exists())
             });
         }
     }
-    let slots = cluster.regenerators[2]
-        .save_catalog(ProtocolTime::from_nanos(1))
-        .unwrap()
-        .list_held_slots(&cluster.config, &Bitmap::from_iter(LOST_NODES))
-        .unwrap();
-    let slots = Vec::from_iter(slots.into_iter().map(|(slot, _)| slot));
-    assert_eq!([1, 24, 58].map(|slot| slots.contains(&Slot(slot))), [true, false, true]);
-    check_shard_counts(&cluster.config, &*cluster.create_hosts(0..4), &slots).unwrap();
-
-    let expected_reads = cluster.read_store(lagging_node);
+    let expected_reads = LOST_NODES.map(|node| cluster.read_store(node));
+    assert_eq!(expected_reads.each_ref().map(|reads| reads.1[0].is_some()), [true, false, false]);
     cluster.lose_host();
-    cluster.finish_replay();
-    wait_for_rebuild(&cluster);
-    cluster.network.is_partitioned.store(true, Ordering::SeqCst);
-    assert_eq!(cluster.read_store(lagging_node), expected_reads);
-}
-
-#[test]
-fn count_names_the_first_payload_that_the_remaining_disks_cannot_rebuild() {
-    let mut cluster = Cluster::start(None, 3000);
-    // Validator 2 has its shard of slot 18 only in its log.
-    [60, 60, 18, 3, 60, 60]
-        .into_iter()
-        .zip(0..)
-        .for_each(|(slot, index)| cluster.commit_blocks(NodeId(index), 1..=slot));
-    let check_validators = |count| {
-        let hosts = cluster.create_hosts(0..count);
-        let slots = list_unexpired_slots(&cluster.config, &*hosts).unwrap();
-        check_shard_counts(&cluster.config, &*hosts, &slots).map_err(|error| error.to_string())
-    };
-    assert_eq!(check_validators(6), Ok(()));
-    assert_eq!(check_validators(4), Err("2 shards of the payload of slot 19 would remain, and 3 are required".into()));
-}
-
-#[test]
-fn count_reads_the_index_and_no_shard() {
-    let read_byte_count = || -> u64 {
-        let text = fs::read_to_string("/proc/thread-self/io").unwrap();
-        text.split_whitespace().nth(1).unwrap().parse().unwrap()
-    };
-    let cluster = start_cluster(100_000);
-    let request = HostRequest::ListHolders { slots: (1..=50).map(Slot).collect(), sources: ShardSources::Archive };
-    let initial_count = read_byte_count();
-    let response = cluster.create_hosts(0..7).send_request(0, &Bitmap::from_iter([NODE]), &request).unwrap();
-    let byte_count = read_byte_count() - initial_count;
-    assert!(byte_count < 50_000, "the count has read {byte_count} bytes, and the index has 49,152");
-    let counts = Vec::from_iter(borsh::from_slice::<Vec<Bitmap>>(&response).unwrap().iter().map(Bitmap::len));
-    assert_eq!(counts[..8], [1, 1, 1, 1, 0, 1, 0, 1]);
+    cluster.finish_replay(&LOST_NODES);
+    cluster.wait_for_regeneration();
+    let regenerated_shards = cluster.regenerators[0].get_counts();
+    assert_eq!(LOST_NODES.map(|node| cluster.read_store(node)), expected_reads);
+    assert_eq!(cluster.regenerators[0].get_counts(), regenerated_shards, "a file lacks a shard");
+    assert!(!cluster.get_directory(LOST_NODES[1]).join(SHARD_FILE).exists(), "an expired shard was regenerated");
 }

@@ -1,156 +1,81 @@
-//! The loss of a host while the last checkpoint has another placement than the nodes.
+//! Losses and moves after which the other stores have too few shards to decode a payload.
 
-use crate::cluster::{Cluster, wait_until};
-use crate::spare_shards::commit_blocks_with_crash;
-use slotsim_regeneration::{CatalogPart, SavedCatalog, SlotShards, check_rebuild_counts, mark_unrebuilt};
-use slotsim_store::{Store, StoreCheckpoint};
-use slotsim_types::{Bitmap, NodeId, ProtocolTime};
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::path::Path;
+use crate::cluster::{Checkpoint, Cluster, LOST_NODES, SETTINGS, Settings, start_cluster};
+use slotsim_store::{DiskFault, apply_disk_fault};
+use slotsim_types::NodeId;
 
-const CHECKPOINT_TIME: ProtocolTime = ProtocolTime::from_nanos(1);
-
-/// The catalog of one host, and the names and contents of its files.
-type Part = (SavedCatalog, Vec<(String, Vec<u8>)>);
-
-struct Checkpoint {
-    node_hosts: [usize; 7],
-    parts: Vec<Part>,
-    stores: Vec<StoreCheckpoint>,
+/// Validators 1 and 2 are down from slot 11 on, so hosts 0 and 1 have two of the three shards that decode a payload.
+fn start_cluster_with_crash(node_hosts: [usize; 7]) -> Cluster {
+    let mut cluster = Cluster::start(Settings { node_hosts, ..SETTINGS });
+    cluster.commit_everywhere(1..=10);
+    [0, 3, 4, 5, 6].into_iter().for_each(|index| cluster.commit_blocks(NodeId(index), 11..=50));
+    cluster
 }
 
-fn take_checkpoint(cluster: &mut Cluster) -> Checkpoint {
-    let save_part = |host_index: usize| {
-        let (catalog, root) = (cluster.save_catalog(host_index), cluster.directories[host_index].path());
-        let read_file = |(name, _): (String, u64)| (name.clone(), fs::read(root.join(name)).unwrap());
-        let files = catalog.list_file_lengths().into_iter().map(read_file).collect();
-        (catalog, files)
-    };
-    let parts = (0..cluster.regenerators.len()).map(save_part).collect();
-    let stores = cluster.stores.values_mut().map(|store| store.save_checkpoint(CHECKPOINT_TIME).unwrap()).collect();
-    Checkpoint { node_hosts: cluster.node_hosts, parts, stores }
-}
-
-/// Counts the shards, moves the nodes to `node_hosts`, and asserts that the moved stores get their files back.
+/// Asserts that the stores of `lost_nodes` get their files back on the hosts of `node_hosts`.
 #[track_caller]
-fn assert_nodes_move(cluster: &mut Cluster, checkpoint: &Checkpoint, lost_host: Option<usize>, node_hosts: [usize; 7]) {
-    let has_moved = |node: &NodeId| cluster.node_hosts[node.as_usize()] != node_hosts[node.as_usize()];
-    let moved_nodes = Bitmap::from_iter((0..7).map(NodeId).filter(has_moved));
-    let expected_files = Vec::from_iter(moved_nodes.iter().map(|node| cluster.read_files(node)));
-    lost_host.into_iter().for_each(|index| fs::remove_dir_all(&cluster.directories[index]).unwrap());
-    let set_previous_stores = |cluster: &mut Cluster| {
-        let is_left = |&(host, node): &(usize, NodeId)| {
-            host != cluster.node_hosts[node.as_usize()] && cluster.directories[host].path().exists()
-        };
-        cluster.previous_stores = checkpoint.node_hosts.into_iter().zip((0..).map(NodeId)).filter(is_left).collect();
-    };
-
-    set_previous_stores(cluster);
-    let mut slots = BTreeMap::<_, SlotShards>::new();
-    for (slot, shards) in
-        checkpoint.parts.iter().flat_map(|it| it.0.list_held_slots(&cluster.config, &moved_nodes).unwrap())
-    {
-        slots.entry(slot).or_default().merge_part(&shards);
-    }
-    let hosts = cluster.create_hosts((0..7).filter(|&index| !moved_nodes.contains(NodeId(index))));
-    check_rebuild_counts(&cluster.config, &*hosts, &slots).map_err(|error| error.to_string()).unwrap();
-
-    cluster.node_hosts = node_hosts;
-    set_previous_stores(cluster);
-    for &host in &BTreeSet::from(node_hosts) {
-        let nodes = cluster.list_nodes(host);
-        let owners = BTreeSet::from_iter(nodes.iter().map(|node| checkpoint.node_hosts[node.as_usize()]));
-        let restore_files = Vec::from_iter(owners.iter().map(|&owner| {
-            move |root: &Path| {
-                checkpoint.parts[owner].1.iter().try_for_each(|(name, bytes)| fs::write(root.join(name), bytes))
-            }
-        }));
-        let parts = owners.iter().zip(&restore_files);
-        let parts =
-            parts.map(|(&owner, restore_files)| CatalogPart { catalog: &checkpoint.parts[owner].0, restore_files });
-        cluster.regenerators[host].start_replay(cluster.create_hosts(0..7), &nodes, &Vec::from_iter(parts)).unwrap();
-    }
-    for node in moved_nodes.iter() {
-        cluster.stores.remove(&node);
-        let (directory, paths) = (cluster.get_directory(node), cluster.connect_backup(node));
-        if directory.exists() {
-            fs::rename(&directory, directory.with_extension("moved")).unwrap();
-        }
-        mark_unrebuilt(&directory).unwrap();
-        let store_checkpoint = Some(&checkpoint.stores[node.as_usize()]);
-        let mut store =
-            Store::open_for_replay(&directory, cluster.config.clone(), node, paths, store_checkpoint).unwrap();
-        store.finish_replay(None).unwrap();
-        cluster.stores.insert(node, store);
-    }
-    let regenerators = Vec::from_iter(BTreeSet::from(node_hosts).into_iter().map(|host| &cluster.regenerators[host]));
-    // One host at a time, so that none decodes from the stores that a later one rebuilds.
-    for regenerator in regenerators.iter().rev() {
-        regenerator.finish_replay();
-        wait_until("the host has rebuilt its stores", || {
-            regenerator.check_shards().map(|()| regenerator.is_complete()).unwrap()
-        });
-    }
-    wait_until("every host has seen that", || !regenerators.iter().any(|it| it.are_shards_needed()));
-    assert_eq!(Vec::from_iter(moved_nodes.iter().map(|node| cluster.read_files(node))), expected_files);
+fn assert_nodes_move(cluster: &mut Cluster, checkpoint: &Checkpoint, lost_nodes: &[u32], node_hosts: [usize; 7]) {
+    let lost_nodes = Vec::from_iter(lost_nodes.iter().copied().map(NodeId));
+    let expected_files = Vec::from_iter(lost_nodes.iter().map(|&node| cluster.read_files(node)));
+    cluster.start_replay(checkpoint, &lost_nodes, node_hosts);
+    cluster.finish_replay(&lost_nodes);
+    cluster.wait_for_regeneration();
+    assert_eq!(Vec::from_iter(lost_nodes.iter().map(|&node| cluster.read_files(node))), expected_files);
 }
 
-/// Validator 3 moves to host 2, which is then lost. Without its previous store, host 0 would have two of three shards.
 #[test]
-fn host_that_is_lost_between_a_move_and_the_next_checkpoint_is_rebuilt() {
-    let mut cluster = commit_blocks_with_crash(Cluster::start(None, 3000));
-    let checkpoint = take_checkpoint(&mut cluster);
-    assert_nodes_move(&mut cluster, &checkpoint, None, [0, 0, 1, 2, 2, 2, 2]);
-    assert_nodes_move(&mut cluster, &checkpoint, Some(2), [0, 0, 1, 0, 0, 0, 0]);
+fn every_store_is_regenerated_after_the_loss_of_all() {
+    let mut cluster = start_cluster(SETTINGS);
+    let checkpoint = cluster.take_checkpoint();
+    assert_nodes_move(&mut cluster, &checkpoint, &[0, 1, 2, 3, 4, 5, 6], SETTINGS.node_hosts);
 }
 
-/// Host 1 takes no node from the part with the spare shards, and renames the previous store of validator 3.
 #[test]
-fn node_that_returns_is_rebuilt_from_its_previous_store_and_the_spare_shards_of_another_host() {
-    let mut cluster = commit_blocks_with_crash(Cluster::start(None, 3000));
-    let checkpoint = take_checkpoint(&mut cluster);
-    assert_nodes_move(&mut cluster, &checkpoint, None, [0, 0, 1, 2, 2, 2, 2]);
-    assert_nodes_move(&mut cluster, &checkpoint, Some(2), [0, 0, 1, 1, 0, 0, 0]);
+fn host_that_is_lost_during_a_crash_fault_and_after_a_move_is_regenerated() {
+    // In the second case, validator 3 returns to its previous host.
+    for final_host in [0, 1] {
+        let mut cluster = start_cluster_with_crash(SETTINGS.node_hosts);
+        let checkpoint = cluster.take_checkpoint();
+        assert_nodes_move(&mut cluster, &checkpoint, &[3], [0, 0, 1, 2, 2, 2, 2]);
+        assert_nodes_move(&mut cluster, &checkpoint, &[3, 4, 5, 6], [0, 0, 1, final_host, 0, 0, 0]);
+    }
 }
 
 /// Of the validators that are up, only validator 0 keeps its store.
 #[test]
-fn second_of_four_hosts_that_is_lost_before_the_next_checkpoint_is_rebuilt() {
-    let mut cluster = commit_blocks_with_crash(Cluster::start_on_hosts([0, 1, 1, 2, 2, 3, 3], None, 3000));
-    let checkpoint = take_checkpoint(&mut cluster);
-    assert_nodes_move(&mut cluster, &checkpoint, Some(3), [0, 1, 1, 2, 2, 2, 2]);
-    assert_nodes_move(&mut cluster, &checkpoint, Some(2), [0, 1, 1, 0, 0, 1, 1]);
+fn second_of_four_hosts_that_is_lost_before_the_next_checkpoint_is_regenerated() {
+    let mut cluster = start_cluster_with_crash([0, 1, 1, 2, 2, 3, 3]);
+    let checkpoint = cluster.take_checkpoint();
+    assert_nodes_move(&mut cluster, &checkpoint, &[5, 6], [0, 1, 1, 2, 2, 2, 2]);
+    assert_nodes_move(&mut cluster, &checkpoint, &[3, 4, 5, 6], [0, 1, 1, 0, 0, 1, 1]);
 }
 
 #[test]
-fn checkpoint_waits_for_a_rebuild_only_if_the_other_stores_lack_shards() {
-    let mut cluster = Cluster::start(None, 3000);
-    cluster.commit_everywhere(1..=20);
-    let regenerator = &cluster.regenerators[2];
-    let results = [2, 3].map(|index| {
-        mark_unrebuilt(&cluster.get_directory(NodeId(index))).unwrap();
-        regenerator.finish_replay();
-        regenerator.add_spare_shards(&mut regenerator.save_catalog(CHECKPOINT_TIME).unwrap()).unwrap()
-    });
-    assert_eq!(results, [true, false]);
+fn hosts_with_most_of_the_stake_are_regenerated_while_another_has_no_nodes() {
+    let mut cluster = start_cluster(Settings { node_hosts: [0, 0, 2, 2, 3, 3, 3], ..SETTINGS });
+    let checkpoint = cluster.take_checkpoint();
+    assert_nodes_move(&mut cluster, &checkpoint, &[4, 5, 6], [0, 0, 2, 2, 2, 2, 2]);
+    assert_nodes_move(&mut cluster, &checkpoint, &[2, 3, 4, 5, 6], [0; 7]);
 }
 
-/// Host 0 has two of the three required shards, and host 1 has no node.
 #[test]
-fn host_with_most_of_the_stake_is_rebuilt_while_one_of_three_hosts_has_no_nodes() {
-    let mut cluster = Cluster::start_on_hosts([0, 0, 2, 2, 2, 2, 2], None, 3000);
-    cluster.commit_everywhere(1..=50);
-    let checkpoint = take_checkpoint(&mut cluster);
-    assert_nodes_move(&mut cluster, &checkpoint, Some(2), [0; 7]);
+fn host_that_is_lost_after_a_disk_fault_since_the_checkpoint_is_regenerated() {
+    let mut cluster = start_cluster(SETTINGS);
+    let checkpoint = cluster.take_checkpoint();
+    for node in [2, 3].map(NodeId) {
+        cluster.stores.remove(&node);
+        cluster.regenerators[1].suspend_store(node);
+        let (directory, backup) = (cluster.get_directory(node), cluster.connect_backup(node).backup);
+        apply_disk_fault(&directory, &cluster.config, node, DiskFault::Empty, None, backup).unwrap();
+    }
+    assert_nodes_move(&mut cluster, &checkpoint, &LOST_NODES.map(|node| node.0), [0, 0, 1, 1, 0, 0, 0]);
 }
 
-/// Hosts 2 and 3 have five of the seven validators, and host 1 has no node.
+/// Only two validators have shards, and three are required. The third store of their host must stay without any.
 #[test]
-fn two_lost_hosts_are_rebuilt_while_one_of_four_hosts_has_no_nodes() {
-    let mut cluster = Cluster::start_on_hosts([0, 0, 2, 2, 3, 3, 3], None, 3000);
-    cluster.commit_everywhere(1..=50);
-    let checkpoint = take_checkpoint(&mut cluster);
-    assert_nodes_move(&mut cluster, &checkpoint, Some(3), [0, 0, 2, 2, 2, 2, 2]);
-    assert_nodes_move(&mut cluster, &checkpoint, Some(2), [0; 7]);
+fn last_shards_of_a_lost_payload_are_regenerated_and_no_others() {
+    let mut cluster = Cluster::start(SETTINGS);
+    [5, 6].into_iter().for_each(|index| cluster.commit_blocks(NodeId(index), 1..=20));
+    let checkpoint = cluster.take_checkpoint();
+    assert_nodes_move(&mut cluster, &checkpoint, &[4, 5, 6], [0, 0, 1, 1, 0, 0, 0]);
 }

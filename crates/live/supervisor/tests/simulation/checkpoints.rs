@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use slotsim_supervisor::{
-    Checkpoint, CheckpointId, Failure, GenerationId, Input, Party, Replay, ReplayCommit, ShardQuery,
-};
+use slotsim_supervisor::{Checkpoint, CheckpointId, Failure, GenerationId, Input, Party, Replay, ReplayCommit};
 use slotsim_types::NodeId;
 
 use crate::machine::{Machine, Part};
@@ -124,7 +122,7 @@ fn finish_replay(world: &mut World, index: usize) {
 
 /// Rebuilds the archives of `nodes` at once, unless that fails. A store that has finished no replay stays as it is.
 pub fn finish_rebuild(world: &mut World, index: usize, generation: GenerationId, mut nodes: BTreeSet<NodeId>) -> Input {
-    let has_failed = world.has_too_few_shards || world.draw_event(world.loss_probability);
+    let has_failed = world.has_unknown_recipe || world.draw_event(world.loss_probability);
     let (Machine { disk, process, .. }, checker) = (&mut world.machines[index], &mut world.checker);
     assert!(process.as_ref().unwrap().running_nodes.is_empty(), "a running node has its store rebuilt for a restart");
     let snapshot = checker.attempts.get_mut(&generation).unwrap().hosts.get_mut(&index).unwrap();
@@ -152,15 +150,6 @@ pub fn verify_checkpoint(
     attempt.intact_parts.extend(intact_parts.iter().filter(|_| index < world.host_count));
     attempt.checkpoint = Some(checkpoint.clone());
     Input::CheckpointVerified { generation, intact_parts, mismatched_nodes: nodes }
-}
-
-/// Every validator has a shard of every payload, unless its store is being rebuilt or repaired.
-pub fn has_enough_shards(world: &World, generation: GenerationId, query: &ShardQuery) -> bool {
-    let has_shards = |node: &&NodeId| {
-        let host = world.checker.attempts[&generation].hosts.get(&query.node_hosts[node.as_usize()]);
-        host.and_then(|host| host.disk.stores.get(node)).is_some_and(|store| store.has_shards())
-    };
-    query.holders.iter().filter(has_shards).count() >= world.settings.holder_threshold
 }
 
 /// Deletes the parts and the undo data that precede `checkpoint`.

@@ -8,9 +8,7 @@ use slotsim_supervisor::{
 };
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
-use crate::checkpoints::{
-    finish_rebuild, has_enough_shards, prune_checkpoints, run_background_work, verify_checkpoint,
-};
+use crate::checkpoints::{finish_rebuild, prune_checkpoints, run_background_work, verify_checkpoint};
 use crate::elasticity::report_load;
 use crate::machine::{Machine, Store};
 use crate::nodes::{create_version_report, run_slot};
@@ -174,15 +172,6 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 world.checker.attempts.entry(generation).or_default().shard_holders = result.is_ok().then_some(holders);
                 world.schedule_input(index, id, Input::ShardsChecked { generation, result });
             }
-            Output::CountShards { generation, query } => {
-                let is_enough =
-                    has_enough_shards(world, generation, &query) && !world.draw_event(world.loss_probability);
-                if let Some(attempt) = world.checker.attempts.get_mut(&generation).filter(|_| is_enough) {
-                    (attempt.shard_holders, attempt.rebuildable_nodes) = (Some(query.holders), query.lost_nodes);
-                }
-                let result = if is_enough { Ok(()) } else { Err(String::new()) };
-                world.schedule_input(index, id, Input::ShardsChecked { generation, result });
-            }
             Output::TakeCheckpoint(plan) => {
                 assert!(Some(plan.id.time - 1) > process.knowledge.bound, "the nodes may have passed the checkpoint");
                 (process.plan, process.encoded_state) = (Some(plan), None);
@@ -219,7 +208,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 world.known_host_count = world.known_host_count.max(count);
             }
             Output::SlowHosts(hosts) => assert!(hosts.iter().all(|&host| world.machines[host].is_slow)),
-            Output::PostponeMoves(_) | Output::RecoveryAdvanced => {}
+            Output::RecoveryAdvanced => {}
         }
     }
 }

@@ -62,20 +62,12 @@ fn leaving_host_stays_until_a_rebuild_has_ended() {
 }
 
 #[test]
-fn host_leaves_in_steps_if_a_rebuild_needs_most_stores() {
-    // The second coordinator does not know the need, as after faults that destroy shards.
-    for known_threshold in [18, 8] {
-        let mut world = start_elastic_run(2, 0);
-        world.settings.holder_threshold = known_threshold;
-        world.start_process(world.host_count);
-        world.settings.holder_threshold = 18;
-        assert_running(&mut world);
-        request_leave(&mut world, 1);
-        run_ticks(&mut world, 800);
-        assert_eq!(count_nodes(&world), [(0, 24)]);
-        let has_failed_attempt = world.checker.attempts.len() > world.checker.lineage.generations.len();
-        assert_eq!(has_failed_attempt, known_threshold < 18);
-    }
+fn host_with_half_of_the_stores_leaves_without_a_failed_attempt() {
+    let mut world = start_elastic_run(2, 0);
+    request_leave(&mut world, 1);
+    run_ticks(&mut world, 800);
+    assert_eq!(count_nodes(&world), [(0, 24)]);
+    assert_eq!(world.checker.attempts.len(), world.checker.lineage.generations.len());
 }
 
 #[test]
@@ -234,7 +226,7 @@ fn moved_node_does_not_return_to_an_old_copy_of_its_store() {
 #[test]
 fn moved_node_that_has_run_on_its_new_host_does_not_return() {
     let mut world = start_run_with_unrebuilt_move(None);
-    world.has_too_few_shards = true;
+    world.has_unknown_recipe = true;
     world.lost_message_patterns = &["CompleteCheckpoint"];
     let published_count = world.checker.published_count;
     run_until(&mut world, |world| world.checker.published_count > published_count);
@@ -246,7 +238,7 @@ fn moved_node_that_has_run_on_its_new_host_does_not_return() {
     assert_eq!((start.losses.len(), start.moves.len()), (6, 0));
 }
 
-/// Its stores and its shards are needed until a checkpoint follows the move.
+/// Its stores are needed until a checkpoint follows the move.
 #[test]
 fn leaving_host_stays_until_the_next_checkpoint_and_not_for_the_rebuild() {
     let mut world = start_elastic_run(4, 0);
@@ -422,12 +414,12 @@ fn no_admission_includes_a_store_of_another_timeline() {
 fn stores_can_be_restored_if_the_restart_after_an_admission_is_refused() {
     let mut world = start_run_that_needs_an_admission();
     world.checker.recoveries.byzantine_validators = (0..2).map(NodeId).collect();
-    world.has_too_few_shards = true;
+    world.has_unknown_recipe = true;
     let (node, store) = world.machines[3].disk.stores.pop_last().unwrap();
     run_until(&mut world, |world| world.checker.lineage.is_admission_only());
     assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { count: 8, .. }));
     world.machines[3].disk.stores.insert(node, store);
-    world.has_too_few_shards = false;
+    world.has_unknown_recipe = false;
     restart_machines(&mut world, 0..=4);
     assert_eq!(assert_running(&mut world).losses, BTreeMap::new());
 }
@@ -523,7 +515,7 @@ fn moved_node_that_has_run_does_not_return_if_every_host_restarts() {
     // Without the hosts' records of the replay, only the log shows that the previous stores are outdated.
     for are_records_deleted in [false, true] {
         let mut world = start_run_with_unrebuilt_move(None);
-        (world.lost_message_patterns, world.has_too_few_shards) = (&["CompleteCheckpoint"], true);
+        (world.lost_message_patterns, world.has_unknown_recipe) = (&["CompleteCheckpoint"], true);
         let published_count = world.checker.published_count;
         run_until(&mut world, |world| world.checker.published_count > published_count);
         cut_power(&mut world);

@@ -240,7 +240,7 @@ fn lose_machines(world: &mut World) -> Option<bool> {
     let must_survive = match world.mode {
         Mode::WallClock => false,
         Mode::Restart => 3 * faulty_count < validator_count,
-        Mode::Replay => can_replay && 3 * (validator_count - faulty_count) >= validator_count,
+        Mode::Replay => can_replay,
     };
     if hosts.len() < 3 || !must_survive {
         return None;

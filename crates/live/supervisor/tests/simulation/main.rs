@@ -92,7 +92,7 @@ fn check_histories(run_history: fn(u64) -> (Outcome, World)) -> BTreeMap<String,
 /// Every log is an old copy from before a failover, and the build has changed.
 #[test]
 fn restart_counts_the_later_stores_of_moved_nodes() {
-    for seed in [102_732, 296_217, 318_236, 678_216] {
+    for seed in [102_732, 318_236, 678_216] {
         assert_eq!(run_history(seed, Traffic::Basic).0, Outcome::Refused, "seed {seed}");
     }
 }

@@ -48,21 +48,16 @@ fn host_stays_with_mixed_builds_and_on_the_wall_clock() {
 }
 
 #[test]
-fn host_stays_if_the_others_lack_shards_or_its_part_of_the_checkpoint() {
-    for has_shards in [false, true] {
-        let mut world = start_run_with_checkpoint();
-        pause_slots(&mut world);
-        match has_shards {
-            false => world.settings.holder_threshold = 10,
-            true => [0, 1, 3]
-                .into_iter()
-                .for_each(|host| world.machines[host].disk.parts.retain(|(_, it), _| it.get_host() != Some(2))),
-        }
-        world.get_process(COORDINATOR).inputs.push_back(Input::LargePacketLoss { host: 2, is_present: true });
-        run_ticks(&mut world, 100);
-        world.slot_probability = 1.0;
-        let start = assert_running(&mut world);
-        assert!(start.losses.is_empty() && start.get_replay().is_some(), "{start:?}");
-        assert_eq!(world.checker.attempts.len(), 3, "one attempt fails, and the next has every host");
+fn host_stays_if_the_others_lack_its_part_of_the_checkpoint() {
+    let mut world = start_run_with_checkpoint();
+    pause_slots(&mut world);
+    for host in [0, 1, 3] {
+        world.machines[host].disk.parts.retain(|(_, owner), _| owner.get_host() != Some(2));
     }
+    world.get_process(COORDINATOR).inputs.push_back(Input::LargePacketLoss { host: 2, is_present: true });
+    run_ticks(&mut world, 100);
+    world.slot_probability = 1.0;
+    let start = assert_running(&mut world);
+    assert!(start.losses.is_empty() && start.get_replay().is_some(), "{start:?}");
+    assert_eq!(world.checker.attempts.len(), 3, "one attempt fails, and the next has every host");
 }

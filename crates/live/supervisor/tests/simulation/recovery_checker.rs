@@ -33,8 +33,6 @@ pub struct AttemptRecord {
     /// The result of [`World::list_witnesses`](crate::world::World::list_witnesses) at that time.
     pub witnesses: BTreeSet<usize>,
     pub shard_holders: Option<BTreeSet<NodeId>>,
-    /// The nodes for which those have enough shards.
-    pub rebuildable_nodes: BTreeSet<NodeId>,
     pub checkpoint: Option<Checkpoint>,
     /// The parts of `checkpoint` that some host has found.
     pub intact_parts: BTreeSet<Party>,
@@ -128,7 +126,7 @@ impl RecoveryChecker {
         let mut is_excessive = false;
         if let Some(replay) = start.get_replay() {
             assert!(!has_other_build, "another build replays the run");
-            self.check_replay(lineage, attempt, start, replay);
+            self.check_replay(lineage, attempt, replay);
         } else {
             is_excessive = self.check_restart(settings, lineage, attempt, start);
             if start.time > ProtocolTime::ZERO && !settings.is_wall_clock {
@@ -227,7 +225,7 @@ impl RecoveryChecker {
         }
     }
 
-    fn check_replay(&mut self, lineage: &Lineage, attempt: &AttemptRecord, start: &Start, replay: &Replay) {
+    fn check_replay(&mut self, lineage: &Lineage, attempt: &AttemptRecord, replay: &Replay) {
         let id = replay.checkpoint.id;
         assert!(id >= self.get_checkpoint(), "the replay needs a deleted checkpoint");
         assert!(Some(id) > self.last_restart, "the replay passes a restart");
@@ -239,13 +237,6 @@ impl RecoveryChecker {
             let holders = replay.holders[owner].iter().filter_map(|holder| attempt.hosts.get(&holder.get_host()?));
             assert!(holders.count() >= attempt.hosts.len().min(3), "the part of {owner:?} keeps too few copies");
         }
-        let stores = (0..).map(NodeId).zip(&lineage.node_hosts);
-        let stores = stores.filter_map(|(node, host)| attempt.hosts.get(host)?.disk.stores.get_key_value(&node));
-        for node in stores.filter(|(_, it)| it.report.is_rebuilding).map(|(node, _)| node).chain(start.losses.keys()) {
-            assert!(attempt.rebuildable_nodes.contains(node), "the shards for node {node} were not counted");
-        }
-        let mut holders = attempt.shard_holders.iter().flatten();
-        assert!(holders.all(|node| !start.losses.contains_key(node)), "the shards of a lost store were counted");
     }
 
     fn check_restart(&self, settings: &Settings, lineage: &Lineage, attempt: &AttemptRecord, start: &Start) -> bool {
@@ -290,10 +281,9 @@ fn check_planned_moves(settings: &Settings, lineage: &Lineage, attempt: &Attempt
     assert!(start.get_replay().is_some(), "a planned move disturbs the run");
     assert!(start.losses.values().all(|cause| *cause == LossCause::Moved), "nodes move beside a loss");
     assert!(start.losses.keys().eq(&BTreeSet::from_iter(start.moves.iter().map(|it| it.node))));
-    assert!(
-        attempt.rebuildable_nodes.iter().all(|node| start.losses.contains_key(node)),
-        "nodes move during a rebuild"
-    );
+    let stores = (0..).map(NodeId).zip(&lineage.node_hosts).filter(|(node, _)| !start.losses.contains_key(node));
+    let mut stores = stores.filter_map(|(node, host)| attempt.hosts.get(host)?.disk.stores.get(&node));
+    assert!(!stores.any(|store| store.report.is_rebuilding), "nodes move during a rebuild");
     let unmoved_nodes = (0..).map(NodeId).zip(&lineage.node_hosts).filter(|(node, _)| !start.losses.contains_key(node));
     let remaining_hosts = BTreeSet::from_iter(unmoved_nodes.map(|(_, &host)| host));
     let is_drained = |host| attempt.hosts[&host].is_leaving && !remaining_hosts.contains(&host);

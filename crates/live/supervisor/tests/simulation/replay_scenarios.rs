@@ -112,19 +112,17 @@ fn run_continues_if_half_of_the_stores_lack_the_replay_that_the_others_have() {
 }
 
 #[test]
-fn too_few_shards_stop_the_run_and_change_no_file() {
-    let mut world = start_run_with_checkpoint(4);
-    cut_power(&mut world);
-    let originals = world.copy_disks();
-    (0..3).for_each(|host| world.machines[host].disk.stores.clear());
-    let list_files =
-        |world: &World| Vec::from_iter(world.copy_disks().into_iter().map(|it| (it.writes, it.stores, it.parts)));
-    let expected_files = list_files(&world);
-    world.start_process(COORDINATOR);
-    assert!(matches!(assert_refused(&mut world), Cause::TooFewShards { .. }));
-    assert!(list_files(&world) == expected_files);
-    restart_from_copies(&mut world, 0..=COORDINATOR, &originals);
-    assert!(assert_running(&mut world).get_replay().is_some());
+fn run_replays_after_the_loss_of_most_or_all_stores() {
+    for host_count in [3, 4] {
+        let mut world = start_run_with_checkpoint(4);
+        cut_power(&mut world);
+        let mut lost_nodes = BTreeSet::new();
+        (0..host_count)
+            .for_each(|host| lost_nodes.extend(std::mem::take(&mut world.machines[host].disk.stores).into_keys()));
+        restart_machines(&mut world, 0..=COORDINATOR);
+        let start = assert_running(&mut world);
+        assert!(start.get_replay().is_some() && start.losses.keys().eq(&lost_nodes), "{start:?}");
+    }
 }
 
 #[test]
@@ -270,18 +268,33 @@ fn recovery_whose_steps_together_exceed_the_timeout_continues() {
     assert!(assert_running(&mut world).get_replay().is_some());
 }
 
+/// Cuts host 2, which has ten of the twelve validators, from the other hosts until the step `end`.
+fn set_cut(world: &mut World, end: u64) {
+    (0..2).for_each(|host| (world.cut_until[host][2], world.cut_until[2][host]) = (end, end));
+}
+
+fn create_run_with_large_host(mode: Mode) -> World {
+    World::with_node_hosts(1, (0..2).chain([2; 11]).collect(), mode)
+}
+
+#[test]
+fn run_continues_without_a_cut_off_host_that_has_most_validators() {
+    let mut world = create_run_with_large_host(Mode::Replay);
+    wait_for_checkpoint(&mut world);
+    set_cut(&mut world, u64::MAX);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    let start = assert_running(&mut world);
+    assert!(start.get_replay().is_some() && start.moves.len() == 11, "{start:?}");
+}
+
 /// The attempt seals one side of the cut, which then stays silent to the other.
 #[test]
 fn run_continues_with_every_host_once_the_cut_behind_a_refused_failover_has_healed() {
     for restarted_host in [None, Some(0)] {
-        // Host 2 has ten of the twelve validators.
-        let mut world = World::with_node_hosts(1, (0..2).chain([2; 11]).collect(), Mode::Replay);
-        wait_for_checkpoint(&mut world);
-        let set_cut = |world: &mut World, end| {
-            (0..2).for_each(|host| (world.cut_until[host][2], world.cut_until[2][host]) = (end, end));
-        };
+        let mut world = create_run_with_large_host(Mode::Restart);
+        assert_running(&mut world);
         set_cut(&mut world, u64::MAX);
-        run_until(&mut world, |world| matches!(world.cause, Some(Cause::TooFewShards { .. })));
+        run_until(&mut world, |world| matches!(world.cause, Some(Cause::TooManyLosses { .. })));
         restart_machines(&mut world, restarted_host);
         run_ticks(&mut world, 3);
         set_cut(&mut world, 0);

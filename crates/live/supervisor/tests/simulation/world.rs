@@ -50,7 +50,7 @@ pub struct World {
     /// The probability that a host finishes rebuilding its archives in a tick.
     pub rebuild_probability: f32,
     /// Every rebuild that precedes a restart fails.
-    pub has_too_few_shards: bool,
+    pub has_unknown_recipe: bool,
     pub takeover_count: usize,
     pub rng: Rng,
     pub step: u64,
@@ -107,15 +107,8 @@ impl World {
         let (validator_count, hosts) = (node_hosts.len() as u32 - 1, BTreeSet::from_iter(node_hosts.clone()));
         let (initial_host_count, is_wall_clock) = (hosts.len(), mode == Mode::WallClock);
         let host_count = initial_host_count + spare_count;
-        let settings = Settings {
-            validator_count,
-            holder_threshold: validator_count.div_ceil(3) as usize,
-            initial_host_count,
-            hosts,
-            node_hosts,
-            is_wall_clock,
-            ..Settings::default()
-        };
+        let settings =
+            Settings { validator_count, initial_host_count, hosts, node_hosts, is_wall_clock, ..Settings::default() };
         let mut world = World {
             mode,
             build: 0,
@@ -125,7 +118,7 @@ impl World {
             has_peer_sessions: true,
             defect: None,
             model_stores: BTreeMap::new(),
-            has_too_few_shards: false,
+            has_unknown_recipe: false,
             rebuild_probability: 0.1,
             takeover_count: 0,
             rng: Rng::with_seed(seed),

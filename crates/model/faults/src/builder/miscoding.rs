@@ -3,7 +3,7 @@
 use slotsim_state::{LoadResult, Loader};
 use slotsim_types::{
     Aggregate, Backend, Blob, BlsSignature, Digest, EncodedPayload, ExecutionState, Fragment, NodeId, Payload,
-    PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement, Transfer, VerificationHint,
+    PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement, TWIN_ID_BIT, Transfer, VerificationHint,
 };
 use std::sync::Arc;
 
@@ -14,9 +14,6 @@ pub struct MiscodingBackend<'a, F> {
     /// A twin has no clients' transfers. Its payloads never equal the member's, so that no transfer decides whether they do.
     pub is_twin: bool,
 }
-
-/// Set in the builder's id with which a twin's payload begins.
-const TWIN_ID_BIT: u32 = 1 << 31;
 
 macro_rules! delegate_methods {
     ($(fn $name:ident($($parameter:ident: $type:ty),*) -> $result:ty;)*) => {

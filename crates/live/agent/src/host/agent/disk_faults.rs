@@ -29,9 +29,9 @@ fn is_applied(context: &JobContext, &TimedNodeAction { time, node, .. }: &TimedN
 }
 
 impl Agent {
-    /// Leaves the disk modes that wait for a rebuild to the next generation.
+    /// Leaves the disk modes that wait for a regeneration to the next generation.
     pub(super) fn postpone_disk_faults(&mut self) {
-        for node in self.nodes.values_mut().filter(|_| self.context.are_shards_needed()) {
+        for node in self.nodes.values_mut().filter(|node| !self.context.can_damage_store(node.id)) {
             for (_, restart) in node.pending_disk_faults.drain(..) {
                 self.missed_restarts.entry(node.id).or_default().push(restart);
             }

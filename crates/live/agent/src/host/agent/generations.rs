@@ -265,7 +265,7 @@ impl Agent {
         }
         if let Some(clock) = &context.clock {
             let nodes = Vec::from_iter(self.nodes.keys().copied());
-            context.get_regenerator()?.restart_from_stores(context.connect_hosts(lineage), &nodes)?;
+            context.get_regenerator()?.restart_from_stores(&nodes)?;
             clock.switch.rewind_clock(start.time, start.time);
             clock.table.raise_time(start.time);
             // The checker needs the earlier events of this host before its limit lets another round end.

@@ -30,6 +30,7 @@ use slotsim_control::plan::Plan;
 use slotsim_control::resources::CpuTime;
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_node::ReplayOutcome;
+use slotsim_regeneration::RegenerationCounts;
 use slotsim_results::DirectoryIdentity;
 use slotsim_scenario::{Scenario, TimedNodeAction};
 use slotsim_store::StagedLogs;
@@ -151,8 +152,6 @@ pub struct Agent {
     failure_counts: BTreeMap<NodeId, FailureCount>,
     error_exits: exits::ErrorExits,
     complete_checkpoint: CheckpointId,
-    /// The checkpoint from which this host has last asked for a replay because too few shards remained.
-    shortage_checkpoint: Option<CheckpointId>,
     planned_checkpoint: Option<CheckpointPlan>,
     latest_checkpoint_time: ProtocolTime,
     /// The checkpoint for which a job is saving the nodes.
@@ -177,6 +176,8 @@ pub struct Agent {
     /// The reading of `stopwatch` by which every node must listen.
     startup_deadline: Duration,
     state: HostState,
+    /// What the earlier processes of this host have regenerated.
+    earlier_regenerated_shards: RegenerationCounts,
     cpu_measurement: Option<CpuMeasurement>,
     started_at: Instant,
     reported_at: Instant,
@@ -222,7 +223,7 @@ impl Agent {
             failure_counts: BTreeMap::new(),
             error_exits: Default::default(),
             complete_checkpoint: CheckpointId::GENESIS,
-            shortage_checkpoint: None,
+            earlier_regenerated_shards: state.regenerated_shards,
             planned_checkpoint: None,
             latest_checkpoint_time: ProtocolTime::ZERO,
             saving_checkpoint: None,
@@ -364,7 +365,7 @@ impl Agent {
                     running.request_exit(requested_at.elapsed() > STOP_TIMEOUT)
                 }
                 (NodeState::Running(_), None) => node.update_process(&self.plan, &context.config),
-                (NodeState::Down, None) if !node.pending_disk_faults.is_empty() && context.are_shards_needed() => {}
+                (NodeState::Down, None) if !node.pending_disk_faults.is_empty() && !context.can_damage_store(id) => {}
                 (NodeState::Down, _) if node.outage.is_some() || !node.pending_disk_faults.is_empty() => {
                     let (outage, disk_faults) = (node.outage.take(), mem::take(&mut node.pending_disk_faults));
                     let (context, events) = (context.clone(), events.clone());

@@ -159,8 +159,13 @@ impl Agent {
             let time = self.plan.get_time().unwrap_or(ProtocolTime::ZERO);
             self.state.damaged_stores.extend(regenerator.take_damaged_nodes().into_iter().map(|node| (time, node)));
             self.state.rebuild_step_count = regenerator.get_step_count();
-            if let Err(error) = regenerator.check_shards() {
-                self.handle_shard_shortage(&error);
+            self.state.regenerated_shards = self.earlier_regenerated_shards;
+            self.state.regenerated_shards += regenerator.get_counts();
+            // A restart from the disks shows the loss to the nodes, which repair it.
+            if let Err(error) = regenerator.check_recipes()
+                && !self.is_halted
+            {
+                self.report_failure(Failure::ReplayFailed(error.to_string()));
             }
         }
         self.state.silent_peers = clock.mesh.as_ref().map(|(mesh, _)| mesh.list_silent_peers()).unwrap_or_default();

@@ -63,14 +63,14 @@ impl JobContext {
     fn start_rebuild(&self, lineage: &Lineage, nodes: &BTreeSet<NodeId>) -> Result<()> {
         let preparation = self.load_checkpoint(lineage, &Vec::from_iter(nodes.iter().copied()))?;
         ensure!(matches!(preparation, Preparation::Ready(..)), "the checkpoint cannot be loaded");
-        self.get_regenerator().map(|regenerator| regenerator.rebuild_from_checkpoint())
+        self.get_regenerator().map(|regenerator| regenerator.regenerate_from_checkpoint())
     }
 
     fn wait_for_rebuild(&self, nodes: &BTreeSet<NodeId>, idle_timeout: Duration) -> Result<()> {
         let (regenerator, mut stopwatch, mut timer) =
             (self.get_regenerator()?, Stopwatch::start(), ChangeTimer::default());
         while !nodes.iter().all(|&node| self.is_store_rebuilt(node)) {
-            regenerator.check_shards()?;
+            regenerator.check_recipes()?;
             ensure!(
                 timer.measure_age(regenerator.get_step_count(), stopwatch.read_time()) < idle_timeout,
                 "{} has made no progress for {idle_timeout:?}",

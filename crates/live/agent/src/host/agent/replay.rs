@@ -8,7 +8,6 @@ use anyhow::{Context, Result};
 use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::retry_step_while_full;
 use slotsim_node::ReplayOutcome;
-use slotsim_regeneration::ShardShortage;
 use slotsim_supervisor::{CheckpointId, GenerationId, Input, Lineage, Party, Replay};
 use slotsim_types::{NodeId, ProtocolTime};
 
@@ -157,29 +156,6 @@ impl Agent {
             }
             Preparation::PartUnavailable => self.request_recovery(),
             Preparation::Failed(failure) => self.report_failure(failure),
-        }
-    }
-
-    /// Asks once for a replay if that writes the missing shards again, and otherwise stops the run. `error` is a [`ShardShortage`].
-    pub(super) fn handle_shard_shortage(&mut self, error: &anyhow::Error) {
-        let phase = self.replay.as_ref().map(|replay| &replay.phase);
-        if self.is_halted || matches!(phase, Some(ReplayPhase::StoppingLostNodes(_) | ReplayPhase::Preparing)) {
-            // The next generation finds out again what is missing.
-            return;
-        }
-        let (checkpoint, config) = (self.complete_checkpoint, &self.context.config);
-        let mut starts = self.plan.log.iter().flat_map(|log| &log.lineage.generations).map(|(_, start)| start);
-        let has_checkpoint = starts.all(|start| start.get_replay().is_some() || start.time <= checkpoint.time);
-        // A shard stays in the working set, which a checkpoint has, until a block of a later slot is committed.
-        let is_replayable = |it: &ShardShortage| config.get_slot_start(it.slot + 2) > checkpoint.time;
-        if has_checkpoint
-            && self.state.stop_cause.is_none()
-            && error.downcast_ref().is_some_and(is_replayable)
-            && self.shortage_checkpoint.replace(checkpoint) != Some(checkpoint)
-        {
-            self.request_recovery();
-        } else {
-            self.state.stop_cause.get_or_insert(format!("{error:#}"));
         }
     }
 
