@@ -235,6 +235,21 @@ impl Archive {
         }
     }
 
+    /// Returns the number of committed blocks, and by height those entries that may differ from `shared`.
+    pub fn list_own_entries(&self, shared: &SharedChain) -> (usize, BTreeMap<usize, ChainEntry>) {
+        let heights = self.differences.iter().flat_map(|differences| {
+            // `list_missing_shards` covers the shards. Those that the disk holds follow from their payloads.
+            let Differences { blocks, vote_certificates, uncertified_heights, missing_shard_slots: _, shards: _ } =
+                &**differences;
+            blocks.keys().chain(vote_certificates.keys()).copied().chain(uncertified_heights.iter().cloned().flatten())
+        });
+        let get_entry = |height| {
+            let block = self.get_block(shared, height)?;
+            Some((height, ChainEntry { block, vote_certificate: self.get_vote_certificate(shared, height) }))
+        };
+        (self.length, heights.filter_map(get_entry).collect())
+    }
+
     /// Returns the number of blocks whose slot is below `slot`.
     pub fn count_blocks_below(&self, shared: &SharedChain, slot: Slot) -> usize {
         if self.differences.as_ref().is_none_or(|differences| differences.blocks.is_empty()) {

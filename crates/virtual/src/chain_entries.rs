@@ -107,6 +107,10 @@ impl ChainEntries {
         self.length
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
     #[inline]
     pub fn find_entry(&self, height: usize) -> Option<Cow<'_, ChainEntry>> {
         let (chunk, index) = (self.chunks.get(height / CHUNK_LENGTH)?, height % CHUNK_LENGTH);
@@ -131,6 +135,11 @@ impl ChainEntries {
             false => self.edit_chunk(self.length / CHUNK_LENGTH).push(entry),
         }
         self.length += 1;
+    }
+
+    /// Replaces the entry at `height`, or appends it if that is the length.
+    pub fn set_entry(&mut self, height: usize, entry: ChainEntry) {
+        if height == self.length { self.push(entry) } else { *self.edit_entry(height) = entry }
     }
 
     pub fn iter_from(&self, height: usize) -> impl DoubleEndedIterator<Item = Cow<'_, ChainEntry>> {

@@ -2,7 +2,7 @@
 
 use crate::archive::{Archive, SharedChain};
 use parking_lot::Mutex;
-use slotsim_machine::{DiskDamage, Journal, append_commit};
+use slotsim_machine::{DiskDamage, DiskState, Journal, append_commit};
 use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, ChainSegment, Config, CustodyChange, Fragment, INITIAL_BUFFER_CAPACITY, NodeId, PayloadId,
@@ -134,6 +134,16 @@ impl DiskContents {
             missing_shards: self.archive.list_missing_shards(shared),
             snapshot: self.snapshot.clone().filter(|snapshot| snapshot.slot <= self.get_tip_slot()),
             snapshot_custody: self.archive.get_snapshot_custody().cloned().unwrap_or_default(),
+        }
+    }
+
+    pub fn into_state(self, shared: &SharedChain) -> DiskState {
+        let DiskContents { working_set, archive, snapshot } = self;
+        DiskState {
+            working_set,
+            missing_shards: archive.list_missing_shards(shared),
+            snapshot: snapshot.map(|snapshot| (snapshot.slot, snapshot.state.encode_snapshot())),
+            snapshot_custody: archive.get_snapshot_custody().cloned().unwrap_or_default(),
         }
     }
 

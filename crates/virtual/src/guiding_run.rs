@@ -12,7 +12,7 @@ use crate::{
 use slotsim_results::EventCollector;
 use slotsim_scenario::Scenario;
 use slotsim_state::{Saveable, SavedState, Saver, Section};
-use slotsim_types::{NodeId, ProtocolTime, Slot};
+use slotsim_types::{NodeId, Preimages, ProtocolTime, Slot, record_preimages};
 use std::{ops::ControlFlow, thread};
 
 /// The times of one node's events in one slot, each list in ascending order.
@@ -29,6 +29,8 @@ pub struct NodeOrder {
 pub struct GuideState {
     /// No node's work has passed this time, so the state is valid with any inputs that are logged after it.
     pub reached_time: ProtocolTime,
+    /// See [`Setup::is_symbolic`].
+    is_symbolic: bool,
     /// A [`SavedNodes`].
     state: SavedState,
 }
@@ -41,6 +43,14 @@ struct SavedNodes {
 }
 
 impl GuideState {
+    pub(crate) fn new(setup: &Setup, NodeStates { header, machines, values, chain }: &NodeStates) -> GuideState {
+        let mut saver = Saver::with_shared_values(values);
+        let chain = saver.create_section(chain);
+        saver.save_value(&SavedNodes { header: *header, chain, machines: machines.clone() });
+        let reached_time = header.busy_time.max(setup.model.config.get_slot_start(header.next_slot) - 1);
+        GuideState { reached_time, is_symbolic: setup.is_symbolic, state: saver.into() }
+    }
+
     fn load_nodes(&self, setup: &Setup) -> Result<NodeStates> {
         let environment = setup.create_environment();
         let SavedNodes { header, chain, machines } = self.state.load_root(&environment)?;
@@ -56,6 +66,8 @@ pub struct GuidingRun<'a> {
     workers: Vec<Worker<'a>>,
     /// Those of the slot before `next_slot`, by worker and by its index of the node.
     orders: Vec<Vec<NodeOrder>>,
+    /// By worker.
+    preimages: Vec<Preimages>,
     pub next_slot: Slot,
 }
 
@@ -67,29 +79,36 @@ pub fn run_guide(
     thread_count: usize,
     mut on_slot: impl FnMut(&mut GuidingRun) -> ControlFlow<()>,
 ) -> Result<()> {
-    let setup = &Setup::new_modelled(scenario)?;
+    let setup = &Setup::new_modelled(scenario, start.is_some_and(|start| start.is_symbolic))?;
     let placement = &Placement::new(&setup.model.topology, thread_count);
-    let nodes = start.map(|start| start.load_nodes(setup)).transpose()?;
-    let next_slot = nodes.as_ref().map_or(Slot::GENESIS, |nodes| nodes.header.next_slot);
-    let create_collector = || EventCollector::new(setup.model.config.clone(), None, Slot::GENESIS);
-    let create_worker = |index| Worker::new(setup, placement, index, next_slot, create_collector(), None);
-    let mut workers = Vec::from_iter((0..placement.workers.len()).map(create_worker));
-    match nodes {
-        Some(nodes) => nodes.load_into(&mut workers, setup, placement, None)?,
-        None => workers.iter_mut().zip(&placement.workers).for_each(|(it, ids)| it.boot_machines(ids, next_slot)),
-    }
-    let orders = placement.workers.iter().map(|ids| vec![NodeOrder::default(); ids.len()]).collect();
-    let mut run = GuidingRun { setup, placement, workers, orders, next_slot };
+    let mut run = GuidingRun::new(setup, placement, start.map(|start| start.load_nodes(setup)).transpose()?)?;
     loop {
-        run.run_slot();
-        run.workers.iter_mut().for_each(|worker| worker.engine.collector = create_collector());
+        run.run_slot(false);
         if on_slot(&mut run).is_break() {
             return Ok(());
         }
     }
 }
 
-impl GuidingRun<'_> {
+fn create_collector(setup: &Setup) -> EventCollector {
+    EventCollector::new(setup.model.config.clone(), None, Slot::GENESIS)
+}
+
+impl<'a> GuidingRun<'a> {
+    /// Returns a run that continues from `nodes`, or else starts at time 0.
+    pub(crate) fn new(setup: &'a Setup, placement: &'a Placement, nodes: Option<NodeStates>) -> Result<GuidingRun<'a>> {
+        let next_slot = nodes.as_ref().map_or(Slot::GENESIS, |nodes| nodes.header.next_slot);
+        let create_worker = |index| Worker::new(setup, placement, index, next_slot, create_collector(setup), None);
+        let mut workers = Vec::from_iter((0..placement.workers.len()).map(create_worker));
+        match nodes {
+            Some(nodes) => nodes.load_into(&mut workers, setup, placement, None)?,
+            None => workers.iter_mut().zip(&placement.workers).for_each(|(it, ids)| it.boot_machines(ids, next_slot)),
+        }
+        let orders = placement.workers.iter().map(|ids| vec![NodeOrder::default(); ids.len()]).collect();
+        let preimages = vec![Preimages::default(); workers.len()];
+        Ok(GuidingRun { setup, placement, workers, orders, preimages, next_slot })
+    }
+
     /// Returns the start of `next_slot`.
     pub fn get_end_time(&self) -> ProtocolTime {
         self.setup.model.config.get_slot_start(self.next_slot)
@@ -101,19 +120,28 @@ impl GuidingRun<'_> {
     }
 
     pub fn save_state(&mut self) -> GuideState {
-        let NodeStates { header, machines, values, chain } =
-            NodeStates::save_from(&mut self.workers, self.placement, self.next_slot);
-        let mut saver = Saver::with_shared_values(&values);
-        let chain = saver.create_section(&chain);
-        saver.save_value(&SavedNodes { header, chain, machines });
-        GuideState { reached_time: header.busy_time.max(self.get_end_time() - 1), state: saver.into() }
+        GuideState::new(self.setup, &self.save_nodes())
     }
 
-    fn run_slot(&mut self) {
+    pub(crate) fn save_nodes(&mut self) -> NodeStates {
+        let nodes = NodeStates::save_from(&mut self.workers, self.placement, self.next_slot);
+        // Each worker would otherwise keep a copy of the whole chain.
+        for worker in &self.workers[1..] {
+            let entries = &mut worker.engine.chain.lock().entries;
+            (0..entries.count_old_chunks()).for_each(|index| entries.share_chunk(index, &nodes.chain.entries));
+        }
+        nodes
+    }
+
+    pub(crate) fn take_preimages(&mut self) -> Vec<Preimages> {
+        self.preimages.iter_mut().map(std::mem::take).collect()
+    }
+
+    pub(crate) fn run_slot(&mut self, records_preimages: bool) {
         let (slot, lookahead, exchange) = (self.next_slot, self.placement.lookahead, Exchange::new(self.workers.len()));
         self.next_slot = slot + 1;
         let end_time = self.get_end_time();
-        let run_worker = |(index, (worker, orders)): (usize, (&mut Worker, &mut Vec<NodeOrder>))| {
+        let run_worker = |index, worker: &mut Worker, orders: &mut Vec<NodeOrder>| {
             let _guard = ExchangeGuard(&exchange);
             for NodeOrder { arrivals, send_times } in &mut *orders {
                 arrivals.clear();
@@ -131,12 +159,17 @@ impl GuidingRun<'_> {
                 }
             }
         };
-        let mut parts = self.workers.iter_mut().zip(&mut self.orders).enumerate();
+        let run_part = |(index, ((worker, orders), preimages))| match records_preimages {
+            true => record_preimages(preimages, || run_worker(index, worker, orders)),
+            false => run_worker(index, worker, orders),
+        };
+        let mut parts = self.workers.iter_mut().zip(&mut self.orders).zip(&mut self.preimages).enumerate();
         let own_part = parts.next().expect("a run has a worker");
         thread::scope(|scope| {
-            parts.for_each(|part| _ = scope.spawn(move || run_worker(part)));
-            run_worker(own_part);
+            parts.for_each(|part| _ = scope.spawn(move || run_part(part)));
+            run_part(own_part);
         });
+        self.workers.iter_mut().for_each(|worker| worker.engine.collector = create_collector(self.setup));
     }
 }
 

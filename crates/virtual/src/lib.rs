@@ -27,6 +27,7 @@ mod node_states;
 mod parallel;
 mod pilots;
 mod placement;
+pub mod planning;
 mod queue;
 mod replicas;
 mod resume;

@@ -23,36 +23,32 @@ pub struct Setup {
     pub protocol: Arc<Protocol>,
     shared_faults: SharedFaultSchedule,
     pub node_wrapper: Option<NodeWrapper>,
+    /// See [`slotsim_backend::symbolic`].
+    pub is_symbolic: bool,
 }
 
 impl Setup {
     /// `scenario` is a result of [`Scenario::calibrate_bids`].
     pub fn new(scenario: &Scenario, node_wrapper: Option<NodeWrapper>) -> Result<Setup> {
-        Setup::new_with_backend(scenario, node_wrapper, |config| create_backend(scenario, config))
+        let config = create_config(scenario)?;
+        Ok(Setup { node_wrapper, ..Setup::from_backend(scenario, config.clone(), create_backend(scenario, config)?)? })
     }
 
     /// Ignores `virtual.real_backend`, which changes no time.
-    pub fn new_modelled(scenario: &Scenario) -> Result<Setup> {
-        Setup::new_with_backend(scenario, None, |config| Ok(Arc::new(ModelledBackend::new(config))))
+    pub fn new_modelled(scenario: &Scenario, is_symbolic: bool) -> Result<Setup> {
+        let config = create_config(scenario)?;
+        let backend = Arc::new(ModelledBackend::new_with_mode(config.clone(), is_symbolic));
+        Ok(Setup { is_symbolic, ..Setup::from_backend(scenario, config, backend)? })
     }
 
     /// Returns a setup whose nodes can start from genesis in any slot at the same cost.
-    pub fn new_without_records(scenario: &Scenario) -> Result<Setup> {
-        let mut setup = Setup::new_modelled(scenario)?;
+    pub fn new_without_records(scenario: &Scenario, is_symbolic: bool) -> Result<Setup> {
+        let mut setup = Setup::new_modelled(scenario, is_symbolic)?;
         Arc::get_mut(&mut setup.protocol).expect("a new setup has no nodes").omits_records = true;
         Ok(setup)
     }
 
-    fn new_with_backend(
-        scenario: &Scenario,
-        node_wrapper: Option<NodeWrapper>,
-        create_backend: impl FnOnce(Arc<Config>) -> Result<Arc<dyn Backend>>,
-    ) -> Result<Setup> {
-        scenario.require_link_model()?;
-        let settings = scenario.get_settings();
-        // The chain id depends on nothing but the seed, so that runs which differ in one setting stay paired.
-        let config = Arc::new(scenario.create_config(Digest::compute("slotsim/virtual/genesis", &settings.seed)));
-        let backend = create_backend(config.clone())?;
+    pub fn from_backend(scenario: &Scenario, config: Arc<Config>, backend: Arc<dyn Backend>) -> Result<Setup> {
         let shared_faults = scenario.create_shared_fault_schedule();
         let protocol = Protocol::new(config.clone(), &*backend, Arc::new(scenario.create_workload(&shared_faults)))
             .map_err(|error| Error::Setup(error.to_string()))?;
@@ -63,7 +59,8 @@ impl Setup {
             end_slot: scenario.get_final_slot() + 1,
             protocol,
             shared_faults,
-            node_wrapper,
+            node_wrapper: None,
+            is_symbolic: false,
         })
     }
 
@@ -89,6 +86,12 @@ impl Setup {
             .with_value::<NodeConstructor>(Arc::new(move |id| setup.create_node(id)))
     }
 
+    /// Like [`Setup::create_environment`], but every loaded node has the wrapper for faults, as on the live engine.
+    pub fn create_wrapping_environment(&self) -> Environment {
+        let factory = slotsim_machine::create_node_factory(&self.protocol, &self.shared_faults);
+        self.create_environment().with_value::<NodeConstructor>(Arc::new(move |id| factory.create_node(id)))
+    }
+
     pub fn create_recorder_options(&self) -> RecorderOptions {
         RecorderOptions {
             scenario: self.scenario.clone(),
@@ -106,6 +109,12 @@ impl Setup {
         let backend_parts = ["payload bytes", "signatures", "execution"].into_iter().filter(|_| !is_real);
         ["time", "network", "disks", "proving"].into_iter().chain(backend_parts).map(String::from).collect()
     }
+}
+
+fn create_config(scenario: &Scenario) -> Result<Arc<Config>> {
+    scenario.require_link_model()?;
+    // The chain id depends on nothing but the seed, so that runs which differ in one setting stay paired.
+    Ok(Arc::new(scenario.create_config(Digest::compute("slotsim/virtual/genesis", &scenario.get_settings().seed))))
 }
 
 pub fn create_backend(scenario: &Scenario, config: Arc<Config>) -> Result<Arc<dyn Backend>> {

@@ -9,7 +9,7 @@ mod prover;
 mod real;
 
 pub use cost::{FSYNC_DURATION, FlushTimer, READ_DURATION, get_background_duration, get_work_duration, scale_duration};
-pub use modelled::ModelledBackend;
+pub use modelled::{ModelledBackend, symbolic};
 pub use prover::{burn_cpu_time, get_thread_cpu_time};
 pub use real::{
     ACCOUNT_COUNT, BackendError, CLIENT_ACCOUNT_COUNT, GENESIS_BALANCE, KeySet, KeyTable, MAX_RECEIPT_COUNT,

@@ -3,15 +3,18 @@
 //! Signatures are checksums: they reject whatever a built-in fault or a bug produces, but anyone can compute them.
 //! Fragments carry no data, and any data makes them invalid.
 
+pub mod symbolic;
+
 use crate::real::MIN_TRANSFER_PAYLOAD_BYTES;
 use bytes::Bytes;
 use slotsim_state::{LoadResult, Loader, Saveable};
 use slotsim_types::{
     Account, Aggregate, Backend, Blob, BlsSignature, Config, Digest, EncodedPayload, ExecutionState, Fragment,
     MIN_SNAPSHOT_PAGE_COUNT, NodeId, Payload, PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement,
-    StatementKind, Transfer, VerificationHint, View, mix_bits,
+    StatementKind, Transfer, VerificationHint, View, add_preimage, mix_bits,
 };
 use std::sync::Arc;
+use symbolic::FragmentKind;
 
 /// Ends the commitment of a payload whose shards are not its encoding.
 const MISCODED_SUFFIX: &[u8; 8] = b"miscoded";
@@ -26,6 +29,8 @@ pub struct ModelledBackend {
     chain_key: u64,
     /// One odd multiplier for each word of a signer bitmap.
     word_weights: Vec<u64>,
+    /// See [`symbolic`].
+    is_symbolic: bool,
 }
 
 /// A modelled BLS signature. Both fields of a combined signature are the sums of those of its parts.
@@ -63,10 +68,15 @@ fn compute_checksum(key: u64, digest: &Digest) -> u64 {
 
 impl ModelledBackend {
     pub fn new(config: Arc<Config>) -> ModelledBackend {
+        ModelledBackend::new_with_mode(config, false)
+    }
+
+    /// Only the planner needs `is_symbolic`, with which a slot takes longer (`journal/decisions/planner.md`). See [`symbolic`].
+    pub fn new_with_mode(config: Arc<Config>, is_symbolic: bool) -> ModelledBackend {
         let chain_key = compute_checksum(0, &config.chain_id);
         let word_indices = 0..u64::from(config.validator_count.div_ceil(64));
         let word_weights = word_indices.map(|word_index| mix_bits(chain_key ^ word_index) | 1).collect();
-        ModelledBackend { config, chain_key, word_weights }
+        ModelledBackend { config, chain_key, word_weights, is_symbolic }
     }
 
     /// Returns an odd checksum of `statement`, so that its multiples differ for every signer count.
@@ -93,11 +103,13 @@ impl ModelledBackend {
     }
 
     fn is_modelled_fragment(&self, fragment: &Fragment) -> bool {
-        fragment.data.0.is_empty() && fragment.payload.length <= self.config.get_max_coded_bytes()
+        let is_tag = |data: &Blob| self.is_symbolic && FragmentKind::is_tag(data);
+        (fragment.data.0.is_empty() || is_tag(&fragment.data))
+            && fragment.payload.length <= self.config.get_max_coded_bytes()
     }
 
     fn create_payload(&self, id: PayloadId) -> Arc<dyn EncodedPayload> {
-        Arc::new(ModelledPayload { id, config: self.config.clone() })
+        Arc::new(ModelledPayload { id, is_symbolic: self.is_symbolic, config: self.config.clone() })
     }
 }
 
@@ -106,7 +118,11 @@ impl Backend for ModelledBackend {
         let key = mix_bits(self.chain_key ^ (u64::from(signer.0) << 8 | domain as u64));
         let mut bytes = [0; 64];
         bytes[..8].copy_from_slice(&compute_checksum(key, digest).to_le_bytes());
-        Signature(bytes)
+        let mut signature = Signature(bytes);
+        if self.is_symbolic {
+            symbolic::describe_signature(&mut signature, (signer, domain, digest));
+        }
+        signature
     }
 
     fn verify(&self, signer: NodeId, domain: SigningDomain, digest: &Digest, signature: &Signature) -> bool {
@@ -115,7 +131,11 @@ impl Backend for ModelledBackend {
 
     fn sign_statement(&self, signer: NodeId, statement: &Statement) -> BlsSignature {
         let signer_sum = u128::from(self.word_weights[signer.as_usize() / 64]) << (signer.0 % 64);
-        SignatureSums { statement_sum: self.get_statement_tag(statement), signer_sum }.encode()
+        let statement_sum = self.get_statement_tag(statement);
+        if self.is_symbolic {
+            symbolic::add_statement(statement_sum, statement);
+        }
+        SignatureSums { statement_sum, signer_sum }.encode()
     }
 
     fn combine_signatures(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
@@ -124,6 +144,9 @@ impl Backend for ModelledBackend {
             let sums = SignatureSums::decode(signature)?;
             total.statement_sum = total.statement_sum.wrapping_add(sums.statement_sum);
             total.signer_sum = total.signer_sum.wrapping_add(sums.signer_sum);
+        }
+        if self.is_symbolic {
+            self.add_sum(&total.encode(), signatures);
         }
         (!signatures.is_empty()).then(|| total.encode())
     }
@@ -161,7 +184,7 @@ impl Backend for ModelledBackend {
 
     fn split_shard_range(&self, range: &Fragment) -> Option<Vec<Fragment>> {
         let indices = self.config.find_shard_range(range.index).filter(|_| self.is_modelled_fragment(range))?;
-        Some(indices.map(|index| Fragment { index, ..range.clone() }).collect())
+        Some(indices.map(|index| Fragment { payload: range.payload, index, data: Blob::default() }).collect())
     }
 
     fn encode_payload(&self, payload: &Payload) -> Option<Arc<dyn EncodedPayload>> {
@@ -182,6 +205,7 @@ impl Backend for ModelledBackend {
     fn miscode_payload(&self, payload: &Payload) -> Arc<dyn EncodedPayload> {
         let mut id = payload.id;
         *id.commitment.0.last_chunk_mut().expect("a digest is longer than the suffix") = *MISCODED_SUFFIX;
+        add_preimage(id.commitment.0, "slotsim/modelled/miscoded", &payload.id.commitment);
         self.create_payload(id)
     }
 
@@ -242,13 +266,14 @@ impl Backend for ModelledBackend {
 #[derive(Saveable)]
 struct ModelledPayload {
     id: PayloadId,
+    is_symbolic: bool,
     #[saveable(environment)]
     config: Arc<Config>,
 }
 
 impl ModelledPayload {
-    fn create_fragment(&self, index: u32) -> Fragment {
-        Fragment { payload: self.id, index, data: Blob::default() }
+    fn create_fragment(&self, kind: FragmentKind, index: u32) -> Fragment {
+        Fragment { payload: self.id, index, data: if self.is_symbolic { kind.get_tag() } else { Blob::default() } }
     }
 }
 
@@ -260,7 +285,9 @@ impl EncodedPayload for ModelledPayload {
     fn get_payload(&self) -> Payload {
         Payload {
             id: self.id,
-            chunks: (0..self.config.get_chunk_count(self.id.length)).map(|index| self.create_fragment(index)).collect(),
+            chunks: (0..self.config.get_chunk_count(self.id.length))
+                .map(|index| self.create_fragment(FragmentKind::Chunk, index))
+                .collect(),
         }
     }
 
@@ -269,11 +296,11 @@ impl EncodedPayload for ModelledPayload {
     }
 
     fn get_shard(&self, validator: NodeId) -> Fragment {
-        self.create_fragment(validator.0)
+        self.create_fragment(FragmentKind::Shard, validator.0)
     }
 
     fn get_shard_range(&self, validator: NodeId) -> Fragment {
-        self.create_fragment(self.config.get_shard_range(validator).start)
+        self.create_fragment(FragmentKind::ShardRange, self.config.get_shard_range(validator).start)
     }
 }
 
@@ -300,14 +327,14 @@ impl ExecutionState for ModelledState {
         Blob(Bytes::copy_from_slice(&self.root.0))
     }
 
-    /// Each page holds one byte of the root, and the last one the rest.
+    /// Each page holds one byte of the root, and the last one the rest. Its hashes are the root, which a renamed page thus retains.
     fn get_snapshot_page(&self, index: u32) -> Option<SnapshotPage> {
         let (start, page_count) = (index as usize, MIN_SNAPSHOT_PAGE_COUNT as usize);
         let end = if start + 1 == page_count { self.root.0.len() } else { start + 1 };
         (start < page_count).then(|| SnapshotPage {
             root: self.root,
             index,
-            page_hashes: vec![[0; 32]; page_count],
+            page_hashes: vec![self.root.0; page_count],
             data: Blob(Bytes::copy_from_slice(&self.root.0[start..end])),
         })
     }

@@ -32,6 +32,7 @@ pub use builder::OpenSnapshots;
 pub use payloads::scheduler::{CollectionResult, RequestPolicy, ShardRequest, ShardResponse, ShardScheduler};
 pub use protocol::{ConfigError, Protocol};
 pub use slotsim_spec::voting;
+pub use state_download::visit_downloaded_pages;
 
 use slotsim_types::{Node, NodeId};
 use std::sync::Arc;

@@ -145,6 +145,15 @@ impl StateDownload {
     }
 }
 
+/// If `value` is a download, lets `visit` replace the data of each page, given the state's root and the page's index. It is for
+/// a [`slotsim_state::Rewriter`].
+pub fn visit_downloaded_pages(value: &mut dyn std::any::Any, mut visit: impl FnMut(Digest, u32, &mut Blob)) {
+    let Some(StateDownload { root, pages, .. }) = value.downcast_mut() else { return };
+    for (page, index) in pages.iter_mut().zip(0..) {
+        page.iter_mut().for_each(|data| visit(*root, index, data));
+    }
+}
+
 /// Returns whether a full window would occupy this node's downlink for over half a slot. The sources' uplinks do not pace
 /// the pages then.
 pub fn is_downlink_slow(context: &Context) -> bool {

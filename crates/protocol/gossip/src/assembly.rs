@@ -3,6 +3,7 @@
 use slotsim_state::Saveable;
 use slotsim_types::{Blob, Config, Context, Fragment, GossipMessage, Message, NodeId, Payload, PayloadId};
 use smallvec::{SmallVec, smallvec};
+use std::any::Any;
 
 #[derive(Saveable)]
 pub(crate) struct Assembly {
@@ -62,5 +63,15 @@ impl Assembly {
     #[inline]
     pub fn get_chunk(&self, index: u32) -> Fragment {
         Fragment { payload: self.id, index, data: self.data.get(index as usize).cloned().unwrap_or_default() }
+    }
+}
+
+/// If `value` is an assembly, lets `visit` replace the data of each chunk that has any. It is for a [`slotsim_state::Rewriter`].
+pub fn visit_assembled_chunks(value: &mut dyn Any, mut visit: impl FnMut(&mut Fragment)) {
+    let Some(Assembly { id, data, .. }) = value.downcast_mut() else { return };
+    for (data, index) in data.iter_mut().zip(0..).filter(|(data, _)| !data.0.is_empty()) {
+        let mut chunk = Fragment { payload: *id, index, data: std::mem::take(data) };
+        visit(&mut chunk);
+        *data = chunk.data;
     }
 }

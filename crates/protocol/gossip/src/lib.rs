@@ -17,7 +17,8 @@ mod router;
 mod segmented;
 mod whole;
 
-pub use proofs::{ProofGossip, ProofOverlay};
+pub use assembly::visit_assembled_chunks;
+pub use proofs::{ProofGossip, ProofOverlay, derive_proof_commitment};
 
 use announced::Announced;
 use members::Members;

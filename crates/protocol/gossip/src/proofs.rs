@@ -6,8 +6,9 @@
 use crate::{Overlay, PayloadGossip, Topic};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Availability, Blob, BlockRef, Config, Context, Fragment, GossipMessage, GossipTimer, MAX_CHUNK_BYTES, Message,
-    NodeId, NodeTime, Output, Payload, PayloadId, Proof, ProofGossipMessage, ProofTimer, Slot, Timer,
+    Availability, Blob, BlockRef, Config, Context, Digest, Fragment, GossipMessage, GossipTimer, MAX_CHUNK_BYTES,
+    Message, NodeId, NodeTime, Output, Payload, PayloadId, Proof, ProofGossipMessage, ProofTimer, Slot, Timer,
+    add_preimage,
 };
 use std::sync::Arc;
 
@@ -32,9 +33,18 @@ pub struct ProofGossip {
     messages: Vec<(PayloadId, Option<Arc<Proof>>)>,
 }
 
+/// Returns the commitment under which the proof of one system for the block with `block_id` is gossiped.
+pub fn derive_proof_commitment(block_id: Digest, system_index: u8) -> Digest {
+    let mut commitment = block_id;
+    if system_index > 0 {
+        commitment.0[0] ^= system_index;
+        add_preimage(commitment.0, "slotsim/proof-message", &(block_id, system_index));
+    }
+    commitment
+}
+
 fn get_message_id(config: &Config, block: BlockRef, system_index: u8) -> PayloadId {
-    let mut commitment = block.id;
-    commitment.0[0] ^= system_index;
+    let commitment = derive_proof_commitment(block.id, system_index);
     PayloadId { slot: block.slot, commitment, length: config.get_proof_system_costs(system_index).0 }
 }
 

@@ -289,7 +289,7 @@ impl<S: Strategy> Router<S> {
 
 /// Returns the timer that belongs to `payload`.
 pub(crate) fn get_repair_timer(payload: &PayloadId) -> GossipTimer {
-    GossipTimer::Repair { slot: payload.slot, commitment_prefix: payload.commitment.get_prefix() as u32 }
+    GossipTimer::Repair { slot: payload.slot, commitment_prefix: payload.commitment.derive_short_prefix() }
 }
 
 /// Call after `entry` has become expected or has gained a chunk.

@@ -135,7 +135,8 @@ impl SharedSaveable for dyn EncodedPayload {
     }
 
     fn load_contents(loader: &mut Loader) -> LoadResult<Arc<Self>> {
-        loader.get_environment_value::<Arc<dyn Backend>>()?.load_encoded_payload(loader)
+        let payload = loader.get_environment_value::<Arc<dyn Backend>>()?.load_encoded_payload(loader)?;
+        Ok(loader.rewrite_value(payload))
     }
 }
 
@@ -145,6 +146,7 @@ impl SharedSaveable for dyn ExecutionState {
     }
 
     fn load_contents(loader: &mut Loader) -> LoadResult<Arc<Self>> {
-        loader.get_environment_value::<Arc<dyn Backend>>()?.load_execution_state(loader)
+        let state = loader.get_environment_value::<Arc<dyn Backend>>()?.load_execution_state(loader)?;
+        Ok(loader.rewrite_value(state))
     }
 }

@@ -1,5 +1,6 @@
 //! BLAKE3 digests, and values that cache their digest.
 
+use crate::preimage::{add_encoded_preimage, encode_preimage};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
@@ -13,8 +14,24 @@ pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
 impl Digest {
     /// Hashes the Borsh encoding of `(domain, value)`.
     pub fn compute(domain: &str, value: &impl BorshSerialize) -> Digest {
-        let bytes = borsh::to_vec(&(domain, value)).expect("writing to a Vec cannot fail");
-        Digest(blake3::hash(&bytes).into())
+        let bytes = encode_preimage(domain, value);
+        let digest = Digest(blake3::hash(&bytes).into());
+        add_encoded_preimage(digest.0, || bytes);
+        digest
+    }
+
+    /// Returns the first four bytes as an integer, by which a timer names a payload.
+    pub fn derive_short_prefix(&self) -> u32 {
+        let prefix = self.get_prefix() as u32;
+        add_encoded_preimage(Digest::from_short_prefix(prefix).0, || encode_preimage("slotsim/prefix", self));
+        prefix
+    }
+
+    /// Returns the key of the preimage of a result of [`Digest::derive_short_prefix`].
+    pub fn from_short_prefix(prefix: u32) -> Digest {
+        let mut bytes = [0xff; 32];
+        bytes[..4].copy_from_slice(&prefix.to_le_bytes());
+        Digest(bytes)
     }
 
     /// Returns the first eight bytes as an integer.

@@ -11,6 +11,16 @@ use std::{fmt, io};
 #[derive(Clone, Default, PartialEq, Eq, Saveable)]
 pub struct Blob(pub Bytes);
 
+impl Blob {
+    /// Returns a copy with one bit of the last byte inverted. Empty data gains a byte.
+    pub fn corrupt_last_byte(&self) -> Blob {
+        let mut data = self.0.to_vec();
+        let last_byte = data.pop().unwrap_or_default();
+        data.push(last_byte ^ 1);
+        Blob(data.into())
+    }
+}
+
 impl fmt::Debug for Blob {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "Blob({} bytes)", self.0.len())

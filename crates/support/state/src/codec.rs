@@ -134,7 +134,7 @@ impl<'a> Loader<'a> {
         Loader { rewriter, ..self }
     }
 
-    #[doc(hidden)]
+    /// Passes `value` to the [`Rewriter`], which a derived implementation does by itself.
     #[inline]
     pub fn rewrite_value<T: Any>(&self, mut value: T) -> T {
         if let Some(rewrite) = self.rewriter {

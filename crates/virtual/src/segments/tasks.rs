@@ -49,7 +49,7 @@ impl<'a> Simulator<'a> {
     /// `scenario` is that of a [`Setup`].
     pub fn new(scenario: &Scenario, plan: &'a SegmentPlan, interrupt: Option<&'a AtomicBool>) -> Simulator<'a> {
         let scenario = &scenario.with_own_fault_cache();
-        let [setup, draft_setup] = [Setup::new_modelled(scenario), Setup::new_without_records(scenario)]
+        let [setup, draft_setup] = [Setup::new_modelled(scenario, false), Setup::new_without_records(scenario, false)]
             .map(|setup| setup.expect("the run has a setup of this scenario"));
         Simulator { renamer: Renamer::new(setup.clone()), setup, draft_setup, plan, interrupt }
     }

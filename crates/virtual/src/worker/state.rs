@@ -2,12 +2,11 @@
 
 use super::{Worker, engine::WorkerEngine};
 use crate::{archive::SharedChain, disk::DiskContents, queue::EventKey};
-use slotsim_machine::{Engine, EventKind, FaultCalendar, Machine, PendingEvent, fill_input};
+use slotsim_machine::{Engine, EventKind, FaultCalendar, Machine, QueuedEvent, fill_input};
 use slotsim_state::{LoadResult, Loader, Saver, Section};
 use slotsim_types::ProtocolTime;
 
-/// A machine, and its events with their times and orders.
-type MachineState = (Machine<DiskContents>, Vec<(ProtocolTime, u64, PendingEvent)>);
+type MachineState = (Machine<DiskContents>, Vec<QueuedEvent>);
 
 impl Worker<'_> {
     /// Returns for each machine the keys of its events in order, without those that the fault calendar queues again.
@@ -64,7 +63,7 @@ impl Worker<'_> {
             let (mut machine, events): MachineState = loader.load_section(section)?;
             machine.update_trace_offset();
             self.machines.push(machine);
-            for (time, order, event) in events {
+            for QueuedEvent { time, order, event } in events {
                 fill_input(self.engine.schedule.push(time, order, node_index, event.kind), event.input);
             }
         }

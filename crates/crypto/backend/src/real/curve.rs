@@ -16,6 +16,19 @@ impl SecretScalar {
         SecretScalar(min_sig::SecretKey::key_gen(key_material, &[]).expect("32 bytes of key material are sufficient"))
     }
 
+    /// Returns the key whose signature is the sum of those of `keys`; `None` if that key is zero.
+    pub fn sum<'a>(keys: impl Iterator<Item = &'a SecretScalar>) -> Option<SecretScalar> {
+        let (mut sum, mut bytes) = (blst::blst_scalar::default(), [0; 32]);
+        for key in keys {
+            let (earlier_sum, scalar): (_, &blst::blst_scalar) = (sum.clone(), (&key.0).into());
+            // SAFETY: every pointer comes from a reference.
+            unsafe { blst::blst_sk_add_n_check(&mut sum, &earlier_sum, scalar) };
+        }
+        // SAFETY: `bytes` has the 32 bytes of a scalar.
+        unsafe { blst::blst_bendian_from_scalar(bytes.as_mut_ptr(), &sum) };
+        min_sig::SecretKey::from_bytes(&bytes).ok().map(SecretScalar)
+    }
+
     pub fn encode_public_key(&self) -> [u8; PUBLIC_KEY_BYTES] {
         self.0.sk_to_pk().serialize()
     }

@@ -117,6 +117,12 @@ impl RealBackend {
         RealBackend::new(config, &keys.public_keys, (0..).map(NodeId).zip(keys.secret_keys))
     }
 
+    /// Returns the sum of the signatures of `statement` by the non-empty `signers`, at the cost of one signature.
+    pub fn sign_jointly(&self, signers: &[NodeId], statement: &Statement) -> BlsSignature {
+        let key = curve::SecretScalar::sum(signers.iter().map(|&signer| &self.get_signing_keys(signer).bls));
+        self.bls.sign(&key.expect("a sum of random keys is not zero"), statement)
+    }
+
     fn get_signing_keys(&self, signer: NodeId) -> &SigningKeys {
         self.signing_keys.get(&signer).unwrap_or_else(|| panic!("this backend has no secret key of node {signer}"))
     }

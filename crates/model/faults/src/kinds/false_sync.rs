@@ -3,8 +3,8 @@
 use super::prelude::*;
 use crate::forgery::{self, alter_digest, replace_statement};
 use slotsim_types::{
-    Announcement, Blob, Block, ChainSegment, Context, Fragment, Header, Input, Message, Output, RebuildStatus,
-    RepairMessage, SegmentState, Signature, SigningDomain, Statement,
+    Announcement, Block, ChainSegment, Context, Fragment, Header, Input, Message, Output, RebuildStatus, RepairMessage,
+    SegmentState, Signature, SigningDomain, Statement,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -126,12 +126,8 @@ fn forge_certificates(segment: &mut ChainSegment) {
     segment.prevote_certificate = replace_statement(&segment.prevote_certificate, Statement::new_prevote(last));
 }
 
-/// Changes a byte of the data. A modelled fragment has none, and gains one.
 fn corrupt_fragment(fragment: &mut Fragment) {
-    let mut data = fragment.data.0.to_vec();
-    let last_byte = data.pop().unwrap_or_default();
-    data.push(last_byte ^ 1);
-    fragment.data = Blob(data.into());
+    fragment.data = fragment.data.corrupt_last_byte();
 }
 
 /// Alternates between claiming every shard and denying every shard. A rebuild yields corrupt shards or a false loss.

@@ -48,7 +48,7 @@ struct Transfer {
     requests: BTreeMap<u32, PartRequest>,
     /// The requests that have timed out.
     expired_requests: BTreeMap<u32, PartRequest>,
-    parts: BTreeMap<u32, Blob>,
+    parts: BTreeMap<u32, ShardPart>,
     /// The time of the latest part, or of the first request since this holder's turn came.
     last_active_at: NodeTime,
     /// The time and the index of the latest request that was answered at its first attempt. An earlier one has probably been lost.
@@ -333,7 +333,7 @@ impl OverdueRetrievals {
         part: ShardPart,
         slot_capacity: Option<u64>,
     ) -> Option<Fragment> {
-        let ShardPart { part_index, fragment: Fragment { payload, data, .. }, .. } = part;
+        let ShardPart { part_index, fragment: Fragment { payload, ref data, .. }, .. } = part;
         let retrieval = self.retrievals.iter_mut().find(|retrieval| retrieval.payload == payload)?;
         let transfer = retrieval.transfers.get_mut(&from).filter(|_| data.0.len() <= MAX_CHUNK_BYTES as usize)?;
         if transfer.parts.contains_key(&part_index) {
@@ -343,7 +343,7 @@ impl OverdueRetrievals {
         }
         let request =
             transfer.requests.remove(&part_index).or_else(|| transfer.expired_requests.remove(&part_index))?;
-        transfer.parts.insert(part_index, data);
+        transfer.parts.insert(part_index, part);
         self.measurement.1 += transfer.part_bytes as u64;
         if std::mem::take(&mut transfer.is_probing) {
             transfer.requests.append(&mut transfer.expired_requests);
@@ -360,8 +360,7 @@ impl OverdueRetrievals {
         (transfer.last_active_at, retrieval.last_part_at) = (context.now, Some(context.now));
         let (part_bytes, mut shard) = (transfer.part_bytes, None);
         if transfer.parts.len() == transfer.part_count as usize {
-            let data: Vec<u8> = transfer.parts.values().flat_map(|data| data.0.iter().copied()).collect();
-            shard = Some(Fragment { payload, index: from.0, data: Blob(data.into()) });
+            shard = Some(Fragment { payload, index: from.0, data: ShardPart::join_data(transfer.parts.values()) });
             retrieval.transfers.remove(&from);
             retrieval.holders.retain(|&holder| holder != from);
         }

@@ -5,22 +5,15 @@
 
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Bitmap, Blob, Context, Fragment, MAX_SNAPSHOT_EXTENSION_FACTOR, Message, Nanos, NodeId, NodeTime, PayloadId,
+    Bitmap, Context, Fragment, MAX_SNAPSHOT_EXTENSION_FACTOR, Message, Nanos, NodeId, NodeTime, PayloadId,
     RepairMessage, ShardPart,
 };
 use std::collections::BTreeMap;
 
-/// The parts of one shard that have arrived.
-#[derive(Default, Saveable)]
-struct PartialShard {
-    part_count: u32,
-    data: Vec<u8>,
-}
-
 #[derive(Default, Saveable)]
 pub struct SnapshotRebuild {
-    /// Has an entry for each validator that was asked and has not sent its last part.
-    partial_shards: BTreeMap<NodeId, PartialShard>,
+    /// The parts that have arrived from each validator that was asked and has not sent its last one.
+    partial_shards: BTreeMap<NodeId, Vec<ShardPart>>,
     /// Validators visited so far, over all passes.
     visit_count: u32,
     has_progressed: bool,
@@ -59,7 +52,7 @@ impl SnapshotRebuild {
             return self.timeout;
         }
         let (config, node, validator_count) = (context.config, context.node, context.config.validator_count);
-        let started = self.partial_shards.iter().filter(|(_, partial)| partial.part_count > 0);
+        let started = self.partial_shards.iter().filter(|(_, parts)| !parts.is_empty());
         let mut sources: Bitmap = started.map(|(&validator, _)| validator).collect();
         let (holders, get_validator) = (&self.holders, |visit| self.validators[(visit % validator_count) as usize]);
         let visits = self.visit_count..self.visit_count + validator_count;
@@ -72,7 +65,7 @@ impl SnapshotRebuild {
         }
         let mut transfer_time = 0;
         for source in sources.iter() {
-            request_part(context, source, snapshot, self.partial_shards.entry(source).or_default().part_count);
+            request_part(context, source, snapshot, self.partial_shards.entry(source).or_default().len() as u32);
             let part_bytes = config.get_validator_shard_length(snapshot.length, source)
                 / config.get_shard_part_count(&snapshot, source, node);
             let link_times = [
@@ -99,18 +92,18 @@ impl SnapshotRebuild {
     pub fn add_part(&mut self, context: &mut Context, from: NodeId, part: ShardPart) -> Option<Fragment> {
         let snapshot = part.fragment.payload;
         let max_bytes = MAX_SNAPSHOT_EXTENSION_FACTOR * part.fragment.get_shard_wire_size(context.config);
-        let partial = self.partial_shards.get_mut(&from).filter(|partial| {
-            partial.part_count == part.part_index && partial.data.len() + part.fragment.data.0.len() <= max_bytes
+        let parts = self.partial_shards.get_mut(&from).filter(|parts| {
+            let byte_count: usize = parts.iter().chain([&part]).map(|part| part.fragment.data.0.len()).sum();
+            parts.len() as u32 == part.part_index && byte_count <= max_bytes
         })?;
-        partial.data.extend_from_slice(&part.fragment.data.0);
-        partial.part_count += 1;
+        parts.push(part);
         self.has_progressed = true;
         self.first_response_time.get_or_insert(context.now.signed_duration_since(self.started_at));
-        if partial.part_count < context.config.get_shard_part_count(&snapshot, from, context.node) {
-            request_part(context, from, snapshot, partial.part_count);
+        if (parts.len() as u32) < context.config.get_shard_part_count(&snapshot, from, context.node) {
+            request_part(context, from, snapshot, parts.len() as u32);
             return None;
         }
-        let data = Blob(self.partial_shards.remove(&from)?.data.into());
+        let data = ShardPart::join_data(&self.partial_shards.remove(&from)?);
         Some(Fragment { payload: snapshot, index: from.0, data })
     }
 

@@ -1,0 +1,142 @@
+//! The first stage of a plan: turns each reported state of the virtual run into a program for its new blocks, and a boundary.
+
+use crate::{
+    boundary::Boundary,
+    chain_piece::PieceContents,
+    definition::Definition,
+    error::{PlanError, Result},
+    program::{Compilation, Compiler, Program},
+    tables::Tables,
+};
+use slotsim_regeneration::STATE_INTERVAL_SLOTS;
+use slotsim_types::{Digest, Slot};
+use slotsim_virtual::planning::{ChainEntries, PlanningEngine, SavedCluster, StateReport};
+use std::ops::Range;
+
+/// After the scenario's last slot, the plan ends if a boundary has moved by this many slots.
+const MAX_FINAL_DELAY_SLOTS: u64 = 64;
+
+/// A slot at which a boundary was due and is impossible.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SkippedSlot {
+    pub slot: Slot,
+    pub reason: String,
+}
+
+pub struct CompiledStep {
+    pub slots: Range<Slot>,
+    /// Computes the real values of the piece's entries.
+    pub program: Program,
+    /// It has no real entry and no value yet.
+    pub piece: PieceContents,
+    /// The keys of the piece's values.
+    pub value_keys: Vec<Digest>,
+    /// The root of the state that the next program starts from.
+    pub tip_root: Digest,
+    pub boundary: Option<Boundary>,
+    pub skipped: Option<SkippedSlot>,
+}
+
+pub struct StepCompiler<'a> {
+    engine: &'a PlanningEngine,
+    tables: Tables,
+    final_slot: Slot,
+    /// Those of the previous report.
+    slot: Slot,
+    chain: ChainEntries,
+    /// The roots that a program can load: those of the stored states that precede this plan, and the previous `tip_root`.
+    initial_state_slot: Slot,
+    tip_root: Option<Digest>,
+    /// That of the latest stored state.
+    state_slot: Slot,
+    /// The slot of a desired boundary that has not been placed.
+    due_slot: Option<Slot>,
+}
+
+impl<'a> StepCompiler<'a> {
+    /// `tables` are those of `start`.
+    pub fn new(engine: &'a PlanningEngine, tables: Tables, start: Option<&SavedCluster>, final_slot: Slot) -> Self {
+        let state_slot = tables.stored_states.values().copied().max().unwrap_or_default();
+        StepCompiler {
+            engine,
+            tables,
+            final_slot,
+            slot: start.map_or(Slot::GENESIS, SavedCluster::get_slot),
+            chain: start.map(|start| start.get_chain().clone()).unwrap_or_default(),
+            initial_state_slot: state_slot,
+            tip_root: None,
+            state_slot,
+            due_slot: None,
+        }
+    }
+
+    pub fn compile_step(
+        &mut self,
+        StateReport { cluster, preimages, is_desired }: StateReport,
+    ) -> Result<CompiledStep> {
+        let slot = cluster.get_slot();
+        self.tables.preimages = preimages;
+        self.due_slot = self.due_slot.or(is_desired.then_some(slot));
+        let mut step = self.compile_chain(&cluster)?;
+        // This also discards the definitions that no node refers to any more.
+        let mut compiler = Compiler::new(&self.tables);
+        compiler.add_cluster(self.engine, &cluster)?;
+        let Compilation { mut definitions, failure, .. } =
+            compiler.finish(|root| self.tables.stored_states.contains_key(root));
+        definitions.retain(|key, _| !self.tables.chain_definitions.contains_key(key));
+        (self.tables.node_definitions, self.tables.preimages) = (definitions, Vec::new());
+        match (self.due_slot, failure) {
+            (None, _) => {}
+            (Some(_), None) => {
+                (step.boundary, self.due_slot) = (Some(Boundary::new(&cluster, &self.tables.node_definitions)), None)
+            }
+            (Some(due_slot), Some(reason)) if slot > self.final_slot.max(due_slot + MAX_FINAL_DELAY_SLOTS) => {
+                return Err(PlanError::NoBoundary { slot: due_slot, reason });
+            }
+            (Some(_), Some(reason)) => step.skipped = Some(SkippedSlot { slot, reason }),
+        }
+        Ok(step)
+    }
+
+    fn compile_chain(&mut self, cluster: &SavedCluster) -> Result<CompiledStep> {
+        let (slots, chain) = (self.slot..cluster.get_slot(), cluster.get_chain());
+        let heights = chain.count_shared_entries(&self.chain).min(self.chain.len())..chain.len();
+        let heights = heights.filter(|&height| chain.find_entry(height) != self.chain.find_entry(height));
+        let mut piece = PieceContents::default();
+        piece.modelled_entries.extend(heights.map(|height| (height, chain.get_entry(height).into_owned())));
+        for (_, entry) in &piece.modelled_entries {
+            while self.state_slot + STATE_INTERVAL_SLOTS <= entry.block.slot {
+                self.state_slot = self.state_slot + STATE_INTERVAL_SLOTS;
+                piece.stored_states.push((entry.block.pre_state, self.state_slot));
+            }
+        }
+        let tip_root = chain.find_tip().map_or(self.tables.genesis_root, |tip| tip.pre_state);
+
+        let mut compiler = Compiler::new(&self.tables);
+        compiler.add_value(&piece.modelled_entries);
+        piece.stored_states.iter().for_each(|&(root, _)| compiler.keep_state(root));
+        compiler.keep_state(tip_root);
+        let is_initial =
+            |root: &_| self.tables.stored_states.get(root).is_some_and(|&slot| slot <= self.initial_state_slot);
+        let Compilation { program, definitions, failure } =
+            compiler.finish(|root| self.tip_root == Some(*root) || is_initial(root));
+        if let Some(reason) = failure {
+            return Err(PlanError::NoBoundary { slot: self.due_slot.unwrap_or(slots.end), reason });
+        }
+
+        // An Ed25519 signature is cheaper to repeat than to keep.
+        let steps = program.inner_steps.iter().chain(&program.leaf_steps);
+        let keys = steps.filter(|(_, it)| !matches!(it, Definition::Signature(_))).map(|&(key, _)| key);
+        let keys =
+            keys.chain(program.states.iter().map(|&(root, _)| root)).chain(program.payloads.keys().map(|it| it.1));
+        let value_keys = keys.filter(|&key| self.tables.evaluated_keys.insert(key)).collect();
+        piece.definitions.extend(definitions.into_iter().filter(|(key, definition)| {
+            matches!(definition, Definition::Payload(_) | Definition::State { .. })
+                && !self.tables.chain_definitions.contains_key(key)
+        }));
+        self.tables.chain_definitions.extend(piece.definitions.iter().cloned());
+        self.tables.stored_states.extend(piece.stored_states.iter().copied());
+        (self.slot, self.chain, self.tip_root) = (slots.end, chain.clone(), Some(tip_root));
+        Ok(CompiledStep { slots, program, piece, value_keys, tip_root, boundary: None, skipped: None })
+    }
+}
