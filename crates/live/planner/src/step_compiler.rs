@@ -140,3 +140,50 @@ impl<'a> StepCompiler<'a> {
         Ok(CompiledStep { slots, program, piece, value_keys, tip_root, boundary: None, skipped: None })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_scenario::{Overrides, Scenario};
+    use slotsim_types::NodeId;
+    use slotsim_virtual::planning::NextReport;
+
+    const WINNER: NodeId = NodeId(4);
+    const LOSER: NodeId = NodeId(5);
+
+    /// Returns the boundary for slot 6 and the skipped slots, if the payloads of `builder` up to `last_slot` have no preimage.
+    fn find_boundary(builder: NodeId, last_slot: Slot) -> Result<(Slot, Vec<Slot>)> {
+        let text = "slots = 10\nvalidators.count = 4\nbuilders = { count = 2, win_shares = [1.0] }";
+        let scenario = Scenario::parse("case", text, &Overrides::default(), &slotsim_core::voting::list_rule_names());
+        let engine = PlanningEngine::new(&scenario.unwrap())?;
+        let mut compiler = StepCompiler::new(&engine, Tables::new(&engine), None, Slot(18));
+        let (mut result, mut skipped_slots) = (None, Vec::new());
+        engine.run(None, (1, &|| false), [Slot(6)].into_iter(), |mut report| {
+            report.preimages[0].retain(|_, preimage| {
+                let payload = borsh::from_slice::<(String, Digest, Slot, NodeId, u32)>(preimage);
+                !payload.is_ok_and(|(_, _, slot, id, _)| id == builder && slot <= last_slot)
+            });
+            let step = compiler.compile_step(report);
+            skipped_slots.extend(step.iter().flat_map(|step| &step.skipped).map(|skipped| skipped.slot));
+            result = step.map(|step| step.boundary.map(|boundary| boundary.get_slot())).transpose();
+            if result.is_none() { NextReport::AtEarliestSlot } else { NextReport::Never }
+        })?;
+        Ok((result.unwrap()?, skipped_slots))
+    }
+
+    #[test]
+    fn boundary_moves_until_no_node_has_a_value_without_a_preimage() {
+        assert_eq!(find_boundary(LOSER, Slot::GENESIS).unwrap(), (Slot(6), vec![]));
+        let (slot, skipped_slots) = find_boundary(LOSER, Slot(7)).unwrap();
+        assert!((Slot(8)..Slot(16)).contains(&slot), "{slot}");
+        assert_eq!(skipped_slots, Vec::from_iter((6..slot.0).map(Slot)));
+    }
+
+    #[test]
+    fn plan_ends_if_no_later_state_or_no_block_can_be_converted() {
+        for (builder, last_slot) in [(LOSER, Slot(u64::MAX)), (WINNER, Slot(1))] {
+            let error = find_boundary(builder, last_slot).unwrap_err().to_string();
+            assert!(error.starts_with("no segment can start at slot 6 or later: the value "), "{error}");
+        }
+    }
+}

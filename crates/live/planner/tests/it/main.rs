@@ -1,2 +1,5 @@
+mod cluster_state;
+mod coverage;
 mod differential;
+mod stream;
 mod support;

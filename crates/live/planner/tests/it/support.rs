@@ -11,9 +11,15 @@ use slotsim_types::{Blob, Digest, NodeId, Slot};
 use slotsim_virtual::planning::{NextReport, PlanningEngine};
 use std::{
     collections::BTreeMap,
+    fs,
     ops::ControlFlow,
     sync::{Arc, atomic::AtomicBool},
 };
+
+const CASE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cases");
+
+/// The distance of the boundaries in [`list_cases`].
+pub const CASE_INTERVAL_SLOTS: usize = 2;
 
 #[derive(Clone, Default)]
 pub struct Plan {
@@ -26,6 +32,16 @@ pub struct Plan {
 pub fn parse_scenario(text: &str, overrides: &Overrides) -> Scenario {
     let scenario = Scenario::parse("case", text, overrides, &slotsim_core::voting::list_rule_names()).unwrap();
     slotsim_virtual::calibrate_bids(&scenario, &mut Default::default()).unwrap()
+}
+
+pub fn read_case(name: &str) -> Scenario {
+    parse_scenario(&fs::read_to_string(format!("{CASE_DIRECTORY}/{name}")).unwrap(), &Overrides::default())
+}
+
+/// Returns the name and the scenario of each case.
+pub fn list_cases() -> Vec<(String, Scenario)> {
+    let names = fs::read_dir(CASE_DIRECTORY).unwrap().map(|entry| entry.unwrap().file_name().display().to_string());
+    names.map(|name| (name.clone(), read_case(&name))).collect()
 }
 
 /// The chain id and the keys follow from `key_seed`, and not from the scenario.
