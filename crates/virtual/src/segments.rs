@@ -53,11 +53,9 @@ pub fn run_segments<'a>(
                 counts.accepted += 1;
             }
             supervisor.replace_workers(&plan.placement);
-            for (mut collector, image) in segment.slots {
-                supervisor.image.workers[0] = image;
-                if supervisor.check_slot([&mut collector])?.is_break() {
-                    return Ok(SegmentOutcome { nodes: None, counts });
-                }
+            supervisor.image.workers[0].event_count = segment.event_count;
+            if supervisor.check_report(segment.report, segment.audit_start)?.is_break() {
+                return Ok(SegmentOutcome { nodes: None, counts });
             }
             if plan.has_checkpoint_after(index) {
                 save_checkpoint(supervisor, &segment.end)?;

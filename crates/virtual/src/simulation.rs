@@ -96,6 +96,7 @@ pub fn simulate(
                 send_checkpoint(writer, &mut supervisor, state)?;
             } else {
                 supervisor.recorder = Recorder::new_in_memory(setup.create_recorder_options());
+                supervisor.recorder.enable_ledger();
                 let nodes = load_run(state, &mut supervisor)?;
                 workers = create_workers(&supervisor, Some(nodes), workers[0].engine.observer.take())?;
             }

@@ -4,7 +4,7 @@ use crate::{
     RunProgress, audit::ClusterImage, checkpoint_timer::CheckpointTimer, error::Result, placement::Placement,
     setup::Setup,
 };
-use slotsim_results::{EventCollector, Recorder};
+use slotsim_results::{AuditStart, EventCollector, Recorder, Report};
 use slotsim_state::Saveable;
 use slotsim_types::{Slot, Status};
 use std::{
@@ -54,10 +54,11 @@ impl<'a> Supervisor<'a> {
     pub fn new(
         setup: &'a Setup,
         placement: &'a Placement,
-        recorder: Recorder,
+        mut recorder: Recorder,
         checkpoint_timer: CheckpointTimer,
         has_threads: bool,
     ) -> Self {
+        recorder.enable_ledger();
         Supervisor {
             setup,
             image: ClusterImage::new(placement),
@@ -96,15 +97,28 @@ impl<'a> Supervisor<'a> {
         if self.next_slot == self.setup.end_slot {
             self.unanswered_request_slot = self.image.workers.iter().filter_map(|it| it.unanswered_request_slot).min();
         }
+        Ok(self.report_progress())
+    }
+
+    /// Checks the next slots from their `report`. They precede the scenario's last slot, and `start` is the audit's start after them.
+    pub fn check_report(&mut self, report: Report, start: Option<AuditStart>) -> Result<ControlFlow<()>> {
+        self.next_slot = report.slots.end;
+        let is_whole = self.recorder.apply_report(report, start)?;
+        let flow = self.report_progress();
+        Ok(if is_whole { flow } else { ControlFlow::Break(()) })
+    }
+
+    /// Returns `Break` if the run is complete or interrupted.
+    fn report_progress(&mut self) -> ControlFlow<()> {
         if let Some(on_progress) = &mut self.on_progress {
             on_progress(RunProgress {
-                slot,
+                slot: self.next_slot - 1,
                 final_slot: self.setup.end_slot - 1,
                 results: self.recorder.get_progress(),
             });
         }
         let is_interrupted = self.interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed));
-        Ok(if is_interrupted || self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        if is_interrupted || self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
     /// The run outlasts its `extra_slots` while the verdict on a recovery or a retrieval is open. A pilot has no verdicts.

@@ -29,7 +29,7 @@ pub struct Worker<'a> {
     machines: Vec<Machine<DiskContents>>,
     pub engine: WorkerEngine<'a>,
     replicas: Replicas,
-    event_count: u64,
+    pub event_count: u64,
 }
 
 impl<'a> Worker<'a> {

@@ -2,7 +2,7 @@
 
 use crate::{
     agreement::AgreementChecker,
-    availability::{AvailabilityChecker, AvailabilityOutput},
+    availability::{AvailabilityChecker, AvailabilityOutput, describe_missing_shards},
     fault_model::FaultModel,
     occasion::Occasion,
     order::OrderChecker,
@@ -101,6 +101,12 @@ impl Checker {
             Entry::ChangedFile(name) => {
                 self.agreement.result.add_missing_data(Slot::GENESIS, format!("{name} was changed during the run"))
             }
+            Entry::MissingAudit { slot, message } => availability.result.add_missing_data(*slot, message.clone()),
+            Entry::MissingShards { slot, validators } => {
+                let message = describe_missing_shards(validators);
+                availability.result.add_violation(ViolationKind::ShardNotStored, *slot, message)
+            }
+            Entry::UnreadHoldings(count) => availability.unread_holdings_count += count,
             _ => run.timeline.prepare_batch(entry),
         }
         self.availability.unread_disks.clear();

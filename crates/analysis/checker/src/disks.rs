@@ -1,7 +1,7 @@
 //! The checker's access to the nodes' disks, which each engine implements.
 
 use rayon::prelude::*;
-use slotsim_types::{Bitmap, ChainSegment, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
+use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
 
 pub(crate) const CHAIN_READ_LIMIT: u32 = 256;
 /// Bounds the payloads that are audited together, and so the memory and the duration of one request to a host.
@@ -20,6 +20,11 @@ pub enum DiskTime {
 pub trait Audit {
     /// Returns what `Read::Chain { after_slot, limit }` returns on the disk of `node`.
     fn read_chain(&mut self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment>;
+
+    /// Returns whether the disk of a validator has a block after `slot`.
+    fn has_block_after(&mut self, config: &Config, slot: Slot) -> bool {
+        config.iter_validators().any(|node| self.read_chain(node, slot, 1).is_some())
+    }
 
     /// Returns the validators whose disk holds their intact shard of `payload`, in custody or in the working set.
     ///

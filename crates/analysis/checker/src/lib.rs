@@ -29,7 +29,10 @@ mod violation;
 
 pub use audits::{
     custody::{CustodyAuditor, find_early_repairs, list_decidable_losses},
+    ledger::{DiskLedger, Question, QuestionKind},
+    observer::{AuditStart, DiskObserver, order_chain_sources},
     payloads::{AuditCheckpoint, Auditor, read_certified_blocks},
+    reads::{ChainRead, DiskReads, PayloadRead, ShardRead, SnapshotRead},
     stores::check_stores,
 };
 pub use chain::{BlockTerms, Chain, ChainSlot};

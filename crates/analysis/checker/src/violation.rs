@@ -41,6 +41,8 @@ pub enum ViolationKind {
     PayloadLost,
     /// Availability: the payload would be lost with a third of the validators down.
     TooFewHolders,
+    /// Availability: the store of a validator lacks a shard that it had written and synced.
+    ShardNotStored,
     /// Availability: a client got bytes that do not match the commitment.
     WrongPayloadReturned,
     /// Availability: a node that could reach W holders returned no payload.

@@ -17,7 +17,9 @@ use crate::{
     summary::{Findings, Progress, Summary, get_automatic_speedup},
 };
 use slotsim_checker::{Checker, OutcomeVerdict, RunHistory};
-use slotsim_recording::{ArrivalKey, Arrivals, EngineReport, Entry, SampleKind, SlotBatch, to_milliseconds};
+use slotsim_recording::{
+    ArrivalHistory, ArrivalKey, Arrivals, EngineReport, Entry, SampleKind, SlotBatch, to_milliseconds,
+};
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
 use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot, View};
@@ -115,16 +117,6 @@ impl Analysis {
         self.failure_log.has_open_failure() || !self.checker.run.timeline.unobserved.is_empty()
     }
 
-    /// Returns the validators that have received the item of `key`, unless its row is final.
-    pub fn get_receivers(&self, key: &ArrivalKey) -> Option<&Bitmap> {
-        self.activities.get_receivers(key)
-    }
-
-    /// If `key` names a whole payload, returns the validators that have frozen a view without it.
-    pub fn get_viewers_without_payload(&self, key: &ArrivalKey) -> Option<&Bitmap> {
-        self.activities.get_viewers_without_payload(key)
-    }
-
     /// Iterates over the blocks that were proposed for `slot` in the batches so far, with their builders.
     pub fn iter_proposals(&self, slot: Slot) -> impl Iterator<Item = (BlockRef, NodeId)> {
         self.activities.iter_proposals(slot)
@@ -170,6 +162,7 @@ impl Analysis {
             fault_model_exceeded_in_slot: fault_model.excesses.first().map(|excess| excess.first_slot),
             fault_model_excesses: fault_model.excesses.clone(),
             lost_payload_count: availability.lost_slots.len() as u64,
+            first_audit_only_payload_count: availability.unread_holdings_count,
             attacks: self.attacks.results.clone(),
             dropped_faults: report.dropped_faults,
             notes: Vec::new(),
@@ -335,6 +328,21 @@ impl Analysis {
             self.statistics.add_released_row(&row, missing_save_count);
             self.rows.push(row);
         }
+    }
+}
+
+impl ArrivalHistory for Analysis {
+    /// Returns `None` once the row of `key` is final.
+    fn get_receivers(&self, key: &ArrivalKey) -> Option<&Bitmap> {
+        self.activities.get_receivers(key)
+    }
+
+    fn get_viewers_without_payload(&self, key: &ArrivalKey) -> Option<&Bitmap> {
+        self.activities.get_viewers_without_payload(key)
+    }
+
+    fn get_restart_slot(&self, node: NodeId) -> Slot {
+        self.checker.run.timeline.nodes[node.as_usize()].restart_slot.unwrap_or_default()
     }
 }
 

@@ -49,6 +49,9 @@ pub struct Summary {
     /// Proven payloads that the remaining shards could not rebuild at some time before their expiry.
     #[serde(default)]
     pub lost_payload_count: u64,
+    /// Retained payloads whose files the final audit has not read again, so that only their first audit stands.
+    #[serde(default)]
+    pub first_audit_only_payload_count: u64,
     /// The faults that `--slots` dropped or shortened.
     #[serde(default)]
     pub dropped_faults: Vec<String>,

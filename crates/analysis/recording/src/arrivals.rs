@@ -35,6 +35,9 @@ pub struct Arrival {
     pub is_for_view: bool,
 }
 
+/// The arrivals of each item, with one element for each report.
+pub type RawArrivals = Vec<(ArrivalKey, Vec<Arrival>)>;
+
 /// The validators that received one item, with one sample for each.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct ArrivalGroup {

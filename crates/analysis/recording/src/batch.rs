@@ -11,7 +11,7 @@ use slotsim_types::{Bitmap, BlockRef, Nanos, NodeId, PrevoteRefusal, ProtocolTim
 use std::collections::BTreeMap;
 
 /// Everything that happened during one slot of true time. Events in it may concern other slots.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct SlotBatch {
     pub slot: Slot,
     pub faults: SlotFaults,
@@ -44,6 +44,11 @@ impl SlotBatch {
         })
     }
 
+    /// Returns whether a disk has lost data, or a validator has found shards lost.
+    pub fn has_disk_loss(&self) -> bool {
+        self.actions.iter().any(|action| matches!(action, Action::DiskLost | Action::ShardLost { .. }))
+    }
+
     /// Returns `None` for a batch in a recording of version 1, which has no such count.
     pub fn get_queue_drop_count(&self) -> Option<u64> {
         self.counters.get(&(self.slot, CounterKind::QueueDrops)).copied()
@@ -59,7 +64,7 @@ impl SlotBatch {
 }
 
 /// What the fault schedule says about a slot. It labels rows and delimits the fault model, and decides no outcome.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct SlotFaults {
     /// The kinds of the injected faults, joined by `+`.
     pub label: String,
@@ -197,7 +202,7 @@ pub struct ViewReport {
 }
 
 /// The nodes that performed exactly this sequence of actions during a batch.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct History {
     pub nodes: Bitmap,
     /// Indices into [`SlotBatch::actions`].
@@ -253,6 +258,10 @@ pub enum SampleKind {
 
 impl SampleKind {
     pub const COUNT: usize = 8;
+
+    pub fn depends_on_host(self) -> bool {
+        matches!(self, SampleKind::WallSaved | SampleKind::PayloadHostDelay | SampleKind::VoteHostDelay)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Saveable)]
@@ -285,6 +294,12 @@ pub enum CounterKind {
 
 impl CounterKind {
     pub const COUNT: usize = 16;
+
+    pub fn depends_on_host(self) -> bool {
+        use CounterKind::*;
+        matches!(self, ForcedReleases | InputsAfterDeadline | ProverCpu | StartedProvers)
+            || matches!(self, EndedProvers | KilledProvers | LateEndedProvers | LateKilledProvers)
+    }
 }
 
 /// The delay that the host added during a slot.

@@ -1,7 +1,7 @@
 //! Follows the injected clock offsets, and converts arrival times to true time.
 
 use crate::{
-    arrivals::{Arrival, ArrivalKey, ExtremeArrivals},
+    arrivals::{Arrival, ArrivalKey, ExtremeArrivals, RawArrivals, TrueTimes},
     batch::{FastClocks, MilestoneKind, SampleKind, SlotBatch},
 };
 use slotsim_scenario::Scenario;
@@ -84,6 +84,11 @@ impl ClockHistory {
         clocks
     }
 
+    /// Returns whether a fault has ever offset the clock of `validator`.
+    pub fn has_offsets(&self, validator: NodeId) -> bool {
+        self.steps.contains_key(&validator)
+    }
+
     fn was_slow_since(&self, validator: NodeId, time: ProtocolTime) -> bool {
         self.iter_intervals(validator).any(|(step, end)| end > time && step.error < -self.scenario.get_max_clock_skew())
     }
@@ -108,13 +113,15 @@ impl ClockHistory {
         })
     }
 
+    /// Adds the extremes of the `samples` of the latest batch to `times`.
+    pub fn add_true_times(&self, config: &Config, samples: &RawArrivals, times: &mut TrueTimes) {
+        for (key, samples) in samples {
+            times.arrivals.extend(self.find_extreme_arrivals(config, key, samples).map(|extremes| (*key, extremes)));
+        }
+    }
+
     /// Converts the `samples` of one payload or proof to true time. Returns `None` for a block, and if there are none.
-    pub(crate) fn find_extreme_arrivals(
-        &self,
-        config: &Config,
-        key: &ArrivalKey,
-        samples: &[Arrival],
-    ) -> Option<ExtremeArrivals> {
+    fn find_extreme_arrivals(&self, config: &Config, key: &ArrivalKey, samples: &[Arrival]) -> Option<ExtremeArrivals> {
         let kind = match key.kind {
             SampleKind::PayloadArrival => MilestoneKind::PayloadPublished,
             SampleKind::ProofArrival => MilestoneKind::ProofPublished,

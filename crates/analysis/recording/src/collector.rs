@@ -8,6 +8,7 @@ use crate::{
     input::{Measurement, RetrievalResult},
     open_batch::OpenBatch,
     rule_objection::find_rule_objection,
+    shard_log::RestartedCustody,
 };
 use slotsim_scenario::TraceFilter;
 use slotsim_state::Saveable;
@@ -56,7 +57,7 @@ impl EventCollector {
         };
         let create_milestone = |block: BlockRef, kind| Milestone { time, block, kind };
         if self.trace.as_ref().is_some_and(|filter| filter.contains(node, batch.slot)) {
-            batch.traced.push((time, node, event.clone()));
+            batch.details.traced.push((time, node, event.clone()));
         }
         match event {
             &Event::Started { saved_slot, is_restart } => {
@@ -74,7 +75,7 @@ impl EventCollector {
             &Event::ExecutionLag { is_lagging } => batch.add_action(node, Action::ExecutionLag { is_lagging }, 0),
             Event::Proposed(block) => {
                 let basis = block.get_bid_basis(config);
-                batch.bid_bases.extend((basis != BidBasis::default()).then(|| (block.get_ref(), basis)));
+                batch.details.bid_bases.extend((basis != BidBasis::default()).then(|| (block.get_ref(), basis)));
                 batch.commitments.insert(block.get_ref(), block.commitment);
                 let kind = MilestoneKind::Proposed { builder: block.builder };
                 batch.milestones.push(create_milestone(block.get_ref(), kind))
@@ -118,10 +119,10 @@ impl EventCollector {
                     batch.add_arrival(ArrivalKey::from_block(view.block, kind), arrival);
                 }
                 if view.payload_received_at.is_none() {
-                    batch.viewers_without_payload.entry(view.block.slot).or_default().insert(node);
-                    batch.view_times_without_payload.push(((view.block.slot, node), time));
+                    batch.details.viewers_without_payload.entry(view.block.slot).or_default().insert(node);
+                    batch.details.view_times_without_payload.push(((view.block.slot, node), time));
                 }
-                batch.timely_views.extend((view.view == View::Timely).then_some((node, *view)));
+                batch.details.timely_views.extend((view.view == View::Timely).then_some((node, *view)));
                 if config.stakes.is_some()
                     && config.get_slot_offset(view.block.slot, view.block_received_at) > config.timing.prevote_deadline
                 {
@@ -151,13 +152,13 @@ impl EventCollector {
                 batch.add_count(slot, CounterKind::DuplicateBytes, byte_count.into())
             }
             Event::Saved(record) => {
-                batch.add_save_time(record.slot, time);
+                batch.details.add_save_time(record.slot, time);
                 batch.add_action(node, Action::Saved((**record).clone()), get_bin(record.slot + 1, time))
             }
             Event::ShardRepaired(payload) => {
-                batch.shard_writers.entry(*payload).or_default().insert(node);
-                batch.repairs.entry(payload.slot).or_default().insert(node);
-                batch.last_repair_times.insert(node, time);
+                batch.details.shards.add_write(node, *payload);
+                batch.details.repairs.entry(payload.slot).or_default().insert(node);
+                batch.details.last_repair_times.insert(node, time);
                 batch.add_count(batch.slot, CounterKind::RepairedShards, 1)
             }
             &Event::EvidenceFormed { slot, block, view } => {
@@ -192,7 +193,7 @@ impl EventCollector {
     /// Records [`Measurement::Traffic`], and attributes it to `node`.
     pub fn record_traffic(&mut self, node: NodeId, time: ProtocolTime, byte_count: u64, message_count: u64) {
         let batch_index = self.find_batch(self.config.get_slot_at(time));
-        self.batches[batch_index].node_traffic.push((node, byte_count, message_count));
+        self.batches[batch_index].details.node_traffic.push((node, byte_count, message_count));
         self.record_measurement(time, Measurement::Traffic { byte_count, message_count });
     }
 
@@ -205,6 +206,10 @@ impl EventCollector {
             | Measurement::DiskReplaced(node)
             | Measurement::ShardLost { node, .. }
             | Measurement::ShardsKept { node, .. }
+            | Measurement::ShardWritten { node, .. }
+            | Measurement::ShardDiscarded { node, .. }
+            | Measurement::CustodyRestored { node, .. }
+            | Measurement::ShardsMissing { node, .. }
             | Measurement::CustodyComplete { node, .. }
             | Measurement::DiskUnreadable(node)
             | Measurement::NodeUnobserved(node)
@@ -258,9 +263,9 @@ impl EventCollector {
             }
             Measurement::Retrieval { node, slot, result, requested_at } => {
                 batch.retrievals.push((node, slot, result));
-                batch.failed_retrievals.extend(result.is_failure().then_some((node, slot, requested_at, time)));
+                batch.details.failed_retrievals.extend(result.is_failure().then_some((node, slot, requested_at, time)));
                 if result == RetrievalResult::Correct && time - requested_at > self.config.timing.slot_duration / 2 {
-                    batch.slow_retrievals.push(SlowRetrieval { node, slot, requested_at, returned_at: time });
+                    batch.details.slow_retrievals.push(SlowRetrieval { node, slot, requested_at, returned_at: time });
                 }
             }
             Measurement::PendingRetrievals { node, is_pending } => {
@@ -268,17 +273,22 @@ impl EventCollector {
             }
             Measurement::NodeUnreachable(node) => batch.add_action(node, Action::Unreachable, 0),
             Measurement::UnplannedFailure { kind, node, host, wall_time_lost } => {
-                batch.failures.push(FailureReport { kind, host, time, node, wall_time_lost })
+                batch.details.failures.push(FailureReport { kind, host, time, node, wall_time_lost })
             }
-            Measurement::ShardWritten { node, payload } => {
-                _ = batch.shard_writers.entry(payload).or_default().insert(node)
+            Measurement::ShardWritten { node, payload } => batch.details.shards.add_write(node, payload),
+            Measurement::ShardDiscarded { node, payload } => batch.details.shards.add_discard(node, payload),
+            Measurement::CustodyRestored { node, tip_slot } => {
+                batch.details.shards.restarts.insert(node, RestartedCustody { tip_slot, ..Default::default() });
+            }
+            Measurement::ShardsMissing { node, first_slot, last_slot } => {
+                batch.details.shards.restarts.entry(node).or_default().missing_slots.push(first_slot..last_slot + 1)
             }
             Measurement::CaughtUp { node, saved_slot } => batch.add_action(node, Action::CaughtUp { saved_slot }, 0),
             Measurement::SkippedStart(node) => {
                 batch.add_action(node, Action::StartSlot { slot: self.config.get_slot_at(time), is_replayed: true }, 0)
             }
             Measurement::ShardAtFailure { validator, slot, is_held } => {
-                let holders = batch.holders_at_failure.entry((slot, time)).or_default();
+                let holders = batch.details.holders_at_failure.entry((slot, time)).or_default();
                 if is_held {
                     holders.insert(validator);
                 }
@@ -286,17 +296,17 @@ impl EventCollector {
             Measurement::NodeDown(node) => batch.add_action(node, Action::Down, 0),
             Measurement::DiskReplaced(node) => batch.add_action(node, Action::DiskReplaced, 0),
             Measurement::DiskLost(node) => {
-                batch.disk_loss_times.push(time);
+                batch.details.disk_loss_times.push(time);
                 batch.add_action(node, Action::DiskLost, 0)
             }
             Measurement::FutureDiskLoss { node, slot } => {
-                batch.disk_loss_times.push(time);
+                batch.details.disk_loss_times.push(time);
                 batch.add_action(node, Action::FutureDiskLoss { slot }, 0)
             }
             Measurement::ShardLost { node, slot } => batch.add_action(node, Action::ShardLost { slot }, 0),
             Measurement::ShardsKept { node, slot } => batch.add_action(node, Action::ShardsKept { slot }, 0),
             Measurement::CustodyComplete { node, saved_slot } => {
-                _ = batch.complete_validators.entry(saved_slot).or_default().insert(node)
+                _ = batch.details.complete_validators.entry(saved_slot).or_default().insert(node)
             }
             Measurement::DiskUnreadable(node) => batch.add_action(node, Action::DiskUnreadable, 0),
             Measurement::NodeUnobserved(node) => batch.add_action(node, Action::Unobserved, 0),
@@ -305,11 +315,29 @@ impl EventCollector {
 
     /// Moves every input of `other` into this collector.
     pub fn merge_from(&mut self, other: &mut EventCollector) {
-        other.batches.sort_by_key(|batch| batch.slot);
-        for batch in other.batches.drain(..) {
-            let batch_index = self.find_batch(batch.slot);
-            self.batches[batch_index].merge_from(batch);
+        other.take_batches().into_iter().for_each(|batch| self.add_batch(batch));
+    }
+
+    /// Adds the inputs of `batch`, which for each node follow those that this collector has.
+    pub fn add_batch(&mut self, batch: OpenBatch) {
+        match self.batches.iter_mut().find(|known| known.slot == batch.slot.max(self.first_open_slot)) {
+            Some(known) => known.merge_from(batch),
+            None if batch.slot >= self.first_open_slot => self.batches.push(batch),
+            None => {
+                let batch_index = self.find_batch(batch.slot);
+                self.batches[batch_index].merge_from(batch);
+            }
         }
+    }
+
+    pub fn has_batch(&self, slot: Slot) -> bool {
+        self.batches.iter().any(|batch| batch.slot == slot)
+    }
+
+    /// Removes the open batches, and returns them in slot order.
+    pub fn take_batches(&mut self) -> Vec<OpenBatch> {
+        self.batches.sort_by_key(|batch| batch.slot);
+        std::mem::take(&mut self.batches)
     }
 
     pub fn get_first_open_slot(&self) -> Slot {

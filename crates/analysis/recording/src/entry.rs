@@ -100,6 +100,18 @@ pub enum Entry {
     SlowRetrievals(Vec<SlowRetrieval>),
     /// That of the next `Retrieval`.
     DownlinkExcess(DownlinkExcess),
+    /// The reads of the disks lack something that the checker needs.
+    MissingAudit {
+        slot: Slot,
+        message: String,
+    },
+    /// The first audit did not find the shards that these validators had written of the payload of `slot`.
+    MissingShards {
+        slot: Slot,
+        validators: Bitmap,
+    },
+    /// The number of payloads in the `Holdings` whose files the final audit has not read again.
+    UnreadHoldings(u64),
 }
 
 /// A successful retrieval of the payload of `slot` that took so long that `node` cannot have had the payload.

@@ -13,15 +13,26 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum Measurement {
     /// Bytes and messages sent on links. A slot's measurements add up.
-    Traffic { byte_count: u64, message_count: u64 },
+    Traffic {
+        byte_count: u64,
+        message_count: u64,
+    },
     /// One sample of the delay that the host added to the delivery of a proof.
     ProofHostDelay(Nanos),
     /// One sample of the delay that the host added to a deadline timer.
     TimerHostDelay(Nanos),
     /// The CPU time that a prover used for the block of `slot`.
-    ProverCpu { slot: Slot, cpu_time: Nanos },
+    ProverCpu {
+        slot: Slot,
+        cpu_time: Nanos,
+    },
     /// A client's request to `node` for the proven payload of `slot` ended. No event log holds this variant.
-    Retrieval { node: NodeId, slot: Slot, result: RetrievalResult, requested_at: ProtocolTime },
+    Retrieval {
+        node: NodeId,
+        slot: Slot,
+        result: RetrievalResult,
+        requested_at: ProtocolTime,
+    },
     /// The node stopped: it crashed, was killed or failed a write. Its next `Event::Started` ends the outage.
     NodeDown(NodeId),
     /// The node's disk lost durable data (`empty`, `stale` or `corrupt`). It must precede the next `Event::Started`.
@@ -30,7 +41,11 @@ pub enum Measurement {
     /// again, it counts as down, and as a possible voter.
     NodeUnobserved(NodeId),
     /// The full queue of the modelled link of `node` dropped messages with this [`slotsim_types::Message::get_retrieval_slot`].
-    QueueDrops { node: NodeId, retrieval_slot: Option<Slot>, message_count: u64 },
+    QueueDrops {
+        node: NodeId,
+        retrieval_slot: Option<Slot>,
+        message_count: u64,
+    },
     /// One sample of the longest delay that hosts added to a node's chunks and shards of a slot.
     PayloadHostDelay(Nanos),
     /// The same for blocks, attestations and certificates.
@@ -40,46 +55,103 @@ pub enum Measurement {
     /// A node handled a message after a deadline that the message preceded.
     InputAfterDeadline,
     /// The wall time from the start of the slot after `slot` until a node saved the block of `slot`.
-    WallTimeToSave { slot: Slot, duration: Nanos },
+    WallTimeToSave {
+        slot: Slot,
+        duration: Nanos,
+    },
     /// The node's host has recently failed to answer the coordinator, so other hosts may not have reached it either.
     NodeUnreachable(NodeId),
     /// A failure that no fault asked for and that was not replayed. The engine records one for each affected node, beside `NodeDown`, `DiskLost` and
     /// `NodeUnobserved`, or one without a node if it affects none in particular.
-    UnplannedFailure { kind: FailureKind, node: Option<NodeId>, host: Option<u32>, wall_time_lost: Nanos },
-    /// The validator's store accepted its shard of `payload`. An engine whose disks are ahead of the checker records each.
-    ShardWritten { node: NodeId, payload: PayloadId },
+    UnplannedFailure {
+        kind: FailureKind,
+        node: Option<NodeId>,
+        host: Option<u32>,
+        wall_time_lost: Nanos,
+    },
+    /// The validator's store accepted its shard of `payload`.
+    ShardWritten {
+        node: NodeId,
+        payload: PayloadId,
+    },
     /// The node is about to answer clients as caught up, for the first time since its start.
-    CaughtUp { node: NodeId, saved_slot: Slot },
+    CaughtUp {
+        node: NodeId,
+        saved_slot: Slot,
+    },
     /// The time is that of the node's last start among the entries that a reader of its log skipped as already checked.
     /// No event log holds this variant.
     SkippedStart(NodeId),
     /// Whether the disk of `validator` had its shard of `slot` when a retrieval failed. With these, the checker does not
     /// read the disks, which may have changed since. No event log holds this variant.
-    ShardAtFailure { validator: NodeId, slot: Slot, is_held: bool },
+    ShardAtFailure {
+        validator: NodeId,
+        slot: Slot,
+        is_held: bool,
+    },
     /// The files of the node's store are not those of its previous start, so they may be an old copy. It precedes the
     /// `Event::Started` that shows whether they are.
     DiskReplaced(NodeId),
     /// The validator has found its shard of `slot`, and perhaps later ones, corrupt or deleted.
-    ShardLost { node: NodeId, slot: Slot },
+    ShardLost {
+        node: NodeId,
+        slot: Slot,
+    },
     /// The store of a validator that has lost data still has shards up to `slot`, which its chain no longer reaches. It precedes
     /// the `Event::Started`.
-    ShardsKept { node: NodeId, slot: Slot },
+    ShardsKept {
+        node: NodeId,
+        slot: Slot,
+    },
     /// The audit of this slot cannot read the node's disk, whose host is lost only in a later slot. No event log holds this variant.
     DiskUnreadable(NodeId),
     /// The validator has verified its store, and has its shard of each unexpired payload up to `saved_slot` that is not
     /// lost (P5). Under a retention limit, a live validator records it in each slot in which that holds.
-    CustodyComplete { node: NodeId, saved_slot: Slot },
+    CustodyComplete {
+        node: NodeId,
+        saved_slot: Slot,
+    },
     /// `DiskLost` for a node whose host is lost only in the later `slot`. The audits cannot read the disk from now on, but the
     /// fault model counts the loss from `slot` on. No event log holds this variant.
-    FutureDiskLoss { node: NodeId, slot: Slot },
+    FutureDiskLoss {
+        node: NodeId,
+        slot: Slot,
+    },
     /// A prover started on the block of `slot`. Its `ProverCpu` follows when it finishes or is cancelled.
-    ProverStarted { slot: Slot },
+    ProverStarted {
+        slot: Slot,
+    },
     /// `WallTimeToSave` for a `slot` before the latest start of `node`. It counts only if that save is no catch-up.
-    WallTimeToSaveAfterRestart { node: NodeId, slot: Slot, duration: Nanos },
+    WallTimeToSaveAfterRestart {
+        node: NodeId,
+        slot: Slot,
+        duration: Nanos,
+    },
     /// The node began or ceased to have seeded retrievals without an answer or a timeout. A stop of the node ends them too.
-    PendingRetrievals { node: NodeId, is_pending: bool },
+    PendingRetrievals {
+        node: NodeId,
+        is_pending: bool,
+    },
     /// A stop or the next block of its builder ended a prover of the block of `slot`, which reports its `ProverCpu` but gives no proof.
-    ProverKilled { slot: Slot },
+    ProverKilled {
+        slot: Slot,
+    },
+    /// The restarting validator has its shard of each proven payload below `tip_slot`, except those of the `ShardsMissing` that
+    /// follow. A `ShardWritten` follows for each shard of its working set.
+    CustodyRestored {
+        node: NodeId,
+        tip_slot: Slot,
+    },
+    ShardsMissing {
+        node: NodeId,
+        first_slot: Slot,
+        last_slot: Slot,
+    },
+    /// The validator has removed its shard of `payload`, if any, from its working set.
+    ShardDiscarded {
+        node: NodeId,
+        payload: PayloadId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Saveable)]

@@ -1,8 +1,8 @@
 //! The *recording* of a run: the [`Entry`] values from which every verdict and every figure is derived.
 //!
 //! ```text
-//! events, measurements -> EventCollector -> OpenBatch -> SlotBatch --+-> Entry
-//!       fault schedule -> ScheduleReader ----------------------------+
+//! events, measurements -> EventCollector -> OpenBatch -> ClosedBatch -> SlotBatch --+-> Entry
+//!       fault schedule -> ScheduleReader -------------------------------------------+
 //! ```
 //!
 //! This crate does no I/O. `slotsim-results` keeps the entries in `evidence.bin`.
@@ -13,6 +13,7 @@ mod arrivals;
 mod attacks;
 mod batch;
 mod clocks;
+mod closed_batch;
 mod collector;
 mod economics;
 mod entry;
@@ -22,11 +23,13 @@ mod open_batch;
 mod regeneration;
 mod rule_objection;
 mod schedule;
+mod shard_log;
 
 pub use arrivals::*;
 pub use attacks::*;
 pub use batch::*;
 pub use clocks::*;
+pub use closed_batch::*;
 pub use collector::*;
 pub use economics::*;
 pub use entry::*;
@@ -36,3 +39,4 @@ pub use open_batch::*;
 pub use regeneration::RegenerationCounts;
 pub use rule_objection::RuleObjection;
 pub use schedule::*;
+pub use shard_log::*;

@@ -1,18 +1,14 @@
 //! The flat accumulators of one slot, and their conversion to a batch that is independent of the input order.
 
 use crate::{
-    arrivals::{Arrival, ArrivalGroup, ArrivalKey, Arrivals, TrueTimes},
-    batch::{Action, CounterKind, FailureReport, History, HostDelay, Milestone, SampleKind, SlotBatch},
-    clocks::ClockHistory,
-    entry::SlowRetrieval,
+    arrivals::{Arrival, ArrivalKey, Arrivals, RawArrivals, TrueTimes},
+    batch::{Action, CounterKind, History, HostDelay, Milestone, SampleKind, SlotBatch},
+    closed_batch::{BatchDetails, ClosedBatch, OldSave},
     histogram::{Histogram, get_percentile_rank},
     input::RetrievalResult,
 };
 use slotsim_state::Saveable;
-use slotsim_types::{
-    BidBasis, Bitmap, BlockRef, Config, Digest, Event, FrozenView, Nanos, NodeId, Outcome, PayloadId, ProtocolTime,
-    Slot,
-};
+use slotsim_types::{Bitmap, BlockRef, Config, Digest, Nanos, NodeId, Outcome, ProtocolTime, Slot};
 use std::collections::{BTreeMap, HashMap};
 
 /// Up to this many distinct actions are searched linearly. Only catch-up and the end of a stall produce more.
@@ -27,7 +23,7 @@ struct Step {
     bin: u16,
 }
 
-#[derive(Default, Saveable)]
+#[derive(Clone, Default, Saveable)]
 pub struct OpenBatch {
     pub slot: Slot,
     actions: Vec<Action>,
@@ -36,69 +32,17 @@ pub struct OpenBatch {
     samples: Vec<((Slot, SampleKind), Vec<u16>)>,
     /// The bin of each [`crate::Measurement::WallTimeToSaveAfterRestart`].
     pub restart_wall_bins: BTreeMap<(NodeId, Slot), u16>,
-    pub arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
+    arrivals: RawArrivals,
     /// The true time of each vote, by its slot.
     vote_times: Vec<(Slot, Vec<(ProtocolTime, NodeId)>)>,
-    /// A node, with the bytes and the messages that it sent.
-    pub node_traffic: Vec<(NodeId, u64, u64)>,
     pub commitments: BTreeMap<BlockRef, Digest>,
-    /// Of the proposed blocks whose basis is not the default.
-    pub bid_bases: BTreeMap<BlockRef, BidBasis>,
     counters: Vec<((Slot, CounterKind), u64)>,
     pub milestones: Vec<Milestone>,
     pub retrievals: Vec<(NodeId, Slot, RetrievalResult)>,
-    /// The asked node, the payload's slot, and the times of the request and of its failure.
-    pub failed_retrievals: Vec<(NodeId, Slot, ProtocolTime, ProtocolTime)>,
-    pub slow_retrievals: Vec<SlowRetrieval>,
-    /// The holders of a shard, by the payload's slot and the time of a failed retrieval.
-    pub holders_at_failure: BTreeMap<(Slot, ProtocolTime), Bitmap>,
-    /// By the payload's slot, the validators that repaired their shard.
-    pub repairs: BTreeMap<Slot, Bitmap>,
-    pub last_repair_times: BTreeMap<NodeId, ProtocolTime>,
-    pub disk_loss_times: Vec<ProtocolTime>,
-    pub timely_views: Vec<(NodeId, FrozenView)>,
-    /// By the block's slot, the validators that froze a view without its payload.
-    pub viewers_without_payload: BTreeMap<Slot, Bitmap>,
-    /// The true time of each such view.
-    pub view_times_without_payload: Vec<((Slot, NodeId), ProtocolTime)>,
     pub full_queue_nodes: Bitmap,
-    pub failures: Vec<FailureReport>,
-    /// When a node first reported the record of each slot.
-    first_save_times: BTreeMap<Slot, ProtocolTime>,
-    /// See [`crate::ShardWrites::writers`].
-    pub shard_writers: BTreeMap<PayloadId, Bitmap>,
-    /// By its `saved_slot`, the validators that recorded [`crate::Measurement::CustodyComplete`].
-    pub complete_validators: BTreeMap<Slot, Bitmap>,
     pub proof_delays: Vec<Nanos>,
     pub timer_delays: Vec<Nanos>,
-    pub traced: Vec<(ProtocolTime, NodeId, Event)>,
-}
-
-/// The arrivals and votes that are samples of a sealed batch.
-pub struct UnroundedSamples {
-    pub arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
-    vote_times: Vec<(Slot, Vec<(ProtocolTime, NodeId)>)>,
-}
-
-impl UnroundedSamples {
-    /// `clocks` must cover the batch.
-    pub fn into_true_times(self, config: &Config, clocks: &ClockHistory) -> TrueTimes {
-        let arrivals = self
-            .arrivals
-            .iter()
-            .filter_map(|(key, samples)| Some((*key, clocks.find_extreme_arrivals(config, key, samples)?)));
-        let quorum_votes = self.vote_times.into_iter().filter_map(|(slot, mut votes)| {
-            let time = if config.stakes.is_some() {
-                votes.sort_unstable();
-                config.find_quorum_value(votes)?
-            } else {
-                let index = Some(config.get_quorum() - 1).filter(|&index| index < votes.len())?;
-                votes.select_nth_unstable(index).1.0
-            };
-            Some((slot, time - config.get_slot_start(slot)))
-        });
-        TrueTimes { arrivals: arrivals.collect(), quorum_votes: quorum_votes.collect() }
-    }
+    pub details: BatchDetails,
 }
 
 impl OpenBatch {
@@ -132,23 +76,6 @@ impl OpenBatch {
         *get_or_insert(&mut self.counters, (slot, kind)) += count;
     }
 
-    #[inline]
-    pub fn add_save_time(&mut self, slot: Slot, time: ProtocolTime) {
-        self.first_save_times.entry(slot).and_modify(|first_time| *first_time = time.min(*first_time)).or_insert(time);
-    }
-
-    /// Returns [`crate::BatchFailures::reports`].
-    pub fn take_failure_reports(&mut self) -> Vec<(FailureReport, Slot)> {
-        self.failures.sort();
-        let reports = std::mem::take(&mut self.failures);
-        reports.into_iter().map(|report| (report, self.find_saved_slot(report.time))).collect()
-    }
-
-    /// Returns the highest slot that a node reported as saved during this batch and before `time`.
-    pub fn find_saved_slot(&self, time: ProtocolTime) -> Slot {
-        self.first_save_times.iter().rfind(|&(_, &saved_at)| saved_at < time).map_or(Slot::GENESIS, |(&slot, _)| slot)
-    }
-
     pub fn merge_from(&mut self, other: OpenBatch) {
         let indices: Vec<u32> = other.actions.iter().map(|action| self.intern_action(action)).collect();
         self.steps
@@ -158,97 +85,45 @@ impl OpenBatch {
         other.arrivals.into_iter().for_each(|(key, arrivals)| get_or_insert(&mut self.arrivals, key).extend(arrivals));
         other.vote_times.into_iter().for_each(|(slot, times)| get_or_insert(&mut self.vote_times, slot).extend(times));
         self.restart_wall_bins.extend(other.restart_wall_bins);
-        self.node_traffic.extend(other.node_traffic);
         self.commitments.extend(other.commitments);
-        self.bid_bases.extend(other.bid_bases);
         self.milestones.extend(other.milestones);
         self.retrievals.extend(other.retrievals);
-        self.failed_retrievals.extend(other.failed_retrievals);
-        self.slow_retrievals.extend(other.slow_retrievals);
-        merge_bitmaps(&mut self.repairs, other.repairs);
-        self.last_repair_times.extend(other.last_repair_times);
-        self.disk_loss_times.extend(other.disk_loss_times);
-        self.timely_views.extend(other.timely_views);
-        merge_bitmaps(&mut self.viewers_without_payload, other.viewers_without_payload);
-        self.view_times_without_payload.extend(other.view_times_without_payload);
         self.full_queue_nodes.union_with(&other.full_queue_nodes);
-        self.failures.extend(other.failures);
-        merge_bitmaps(&mut self.holders_at_failure, other.holders_at_failure);
-        other.first_save_times.into_iter().for_each(|(slot, time)| self.add_save_time(slot, time));
-        merge_bitmaps(&mut self.shard_writers, other.shard_writers);
-        merge_bitmaps(&mut self.complete_validators, other.complete_validators);
         self.proof_delays.extend(other.proof_delays);
         self.timer_delays.extend(other.timer_delays);
-        self.traced.extend(other.traced);
+        self.details.merge_from(other.details);
     }
 
-    /// After a clock step back, a payload can have a time within the deadline although its validator has frozen a view
-    /// without it. Such an arrival takes its true time. `get_late_viewers` returns those validators of earlier batches.
-    pub fn correct_late_arrivals<'a>(&mut self, get_late_viewers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>) {
-        for (key, arrivals) in &mut self.arrivals {
-            let own_viewers = self.viewers_without_payload.get(&key.slot);
-            let late_viewers = [get_late_viewers(key), own_viewers.filter(|_| key.kind == SampleKind::PayloadArrival)];
-            for arrival in arrivals {
-                if arrival.is_for_view && late_viewers.iter().flatten().any(|it| it.contains(arrival.validator)) {
-                    arrival.bin = arrival.bin.max(arrival.report_bin);
-                }
-            }
-        }
-    }
-
-    /// Adds [`CounterKind::EarlyViews`]. `get_late_viewers` and `get_receivers` return the validators of earlier batches.
-    pub fn count_early_views<'a>(
-        &mut self,
-        config: &Config,
-        get_late_viewers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>,
-        get_receivers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>,
-    ) {
-        let (view_times, mut views) = (BTreeMap::from_iter(self.view_times_without_payload.drain(..)), Vec::new());
-        for (key, arrivals) in self.arrivals.iter().filter(|(key, _)| key.kind == SampleKind::PayloadArrival) {
-            let (late_viewers, mut receivers) =
-                (get_late_viewers(key), get_receivers(key).cloned().unwrap_or_default());
-            for arrival in arrivals.iter().filter(|arrival| receivers.insert(arrival.validator) && arrival.is_for_view)
-            {
-                let follows_view = late_viewers.is_some_and(|viewers| viewers.contains(arrival.validator))
-                    || view_times
-                        .get(&(key.slot, arrival.validator))
-                        .is_some_and(|&time| arrival.reported_at > Some(time));
-                views.extend(follows_view.then_some((key.slot, config.get_stake(arrival.validator) as u64)));
-            }
-        }
-        views.into_iter().for_each(|(slot, stake)| self.add_count(slot, CounterKind::EarlyViews, stake));
-    }
-
-    /// Groups nodes with equal histories. `start_slots` holds the slot of each node's latest start, and the first slot
-    /// whose save it times. A payload or proof before the former, or a record before the latter, is catch-up and gives no
-    /// sample. `get_receivers` returns the validators that had an item before this batch.
-    pub fn seal<'a>(
-        mut self,
-        mut start_slots: Vec<(Slot, Slot)>,
-        get_receivers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>,
-    ) -> (SlotBatch, Arrivals, UnroundedSamples) {
+    /// Groups the nodes with equal histories, and reduces the samples that no earlier batch can change.
+    pub fn close(mut self, config: &Config) -> ClosedBatch {
         // A count of 0 differs from an absent one: see `SlotBatch::get_queue_drop_count`.
         self.add_count(self.slot, CounterKind::QueueDrops, 0);
         std::mem::take(&mut self.full_queue_nodes).iter().for_each(|node| self.add_action(node, Action::QueueFull, 0));
-        let (steps, ends) = sort_by_node(&self.steps, start_slots.len());
+        let (steps, ends) = sort_by_node(&self.steps, config.get_node_count());
         let mut histories: Vec<History> = Vec::new();
         let mut history_indices: HashMap<Vec<u32>, usize> = HashMap::new();
         let mut save_bins: Vec<Vec<u16>> = vec![Vec::new(); self.actions.len()];
         let (mut begin, mut history_index, mut action_indices) = (0, 0, Vec::new());
-        for (end, (start_slot, first_timed_slot)) in ends.into_iter().zip(&mut start_slots) {
+        let (mut restarted_nodes, mut old_saves) = (Bitmap::default(), Vec::new());
+        for end in ends {
             let node_steps = &steps[std::mem::replace(&mut begin, end)..end];
             let Some(first_step) = node_steps.first() else { continue };
             action_indices.clear();
             for step in node_steps {
                 action_indices.push(step.action_index);
                 match &self.actions[step.action_index as usize] {
-                    Action::Started { is_restart: true, .. } => {
-                        (*start_slot, *first_timed_slot) = (self.slot, self.slot)
-                    }
-                    Action::Saved(record) if record.slot >= *first_timed_slot && record.outcome != Outcome::Empty => {
-                        save_bins[step.action_index as usize].push(step.bin);
-                        if let Some(&bin) = self.restart_wall_bins.get(&(step.node, record.slot)) {
-                            get_or_insert(&mut self.samples, (record.slot, SampleKind::WallSaved)).push(bin);
+                    Action::Started { is_restart: true, .. } => _ = restarted_nodes.insert(step.node),
+                    Action::Saved(record) if record.outcome != Outcome::Empty => {
+                        let (node, slot, is_restarted) = (step.node, record.slot, restarted_nodes.contains(step.node));
+                        let wall_bin = self.restart_wall_bins.get(&(node, slot)).copied();
+                        // After a restart in an earlier batch, the save of the previous slot is no catch-up.
+                        if slot + u64::from(!is_restarted) >= self.slot {
+                            save_bins[step.action_index as usize].push(step.bin);
+                            if let Some(bin) = wall_bin {
+                                get_or_insert(&mut self.samples, (slot, SampleKind::WallSaved)).push(bin);
+                            }
+                        } else if !is_restarted {
+                            old_saves.push(OldSave { node, slot, bin: step.bin, wall_bin });
                         }
                     }
                     _ => {}
@@ -268,13 +143,6 @@ impl OpenBatch {
         for (action, bins) in self.actions.iter().zip(save_bins).filter(|(_, bins)| !bins.is_empty()) {
             samples.entry((action.get_slot(), SampleKind::Saved)).or_default().extend(bins);
         }
-        let groups = self.arrivals.iter_mut().map(|(key, arrivals)| {
-            let is_sample =
-                |arrival: &Arrival| arrival.is_for_view || key.slot >= start_slots[arrival.validator.as_usize()].0;
-            arrivals.retain(is_sample);
-            (*key, ArrivalGroup::new(arrivals, get_receivers(key)))
-        });
-        let arrivals = Arrivals { groups: groups.collect(), commitments: self.commitments };
         self.milestones.sort();
         self.retrievals.sort();
         let batch = SlotBatch {
@@ -288,7 +156,21 @@ impl OpenBatch {
             retrievals: self.retrievals,
             host_delay: summarize_host_delay(self.proof_delays, self.timer_delays),
         };
-        (batch, arrivals, UnroundedSamples { arrivals: self.arrivals, vote_times: self.vote_times })
+        let quorum_votes = self
+            .vote_times
+            .into_iter()
+            .filter_map(|(slot, votes)| Some((slot, find_quorum_time(config, votes)? - config.get_slot_start(slot))));
+        self.details.failed_retrievals.sort();
+        self.details.slow_retrievals.sort();
+        ClosedBatch {
+            batch,
+            raw_arrivals: self.arrivals,
+            arrivals: Arrivals { groups: BTreeMap::new(), commitments: self.commitments },
+            true_times: TrueTimes { arrivals: BTreeMap::new(), quorum_votes: quorum_votes.collect() },
+            restarted_nodes,
+            old_saves,
+            details: self.details,
+        }
     }
 
     #[inline]
@@ -308,8 +190,15 @@ impl OpenBatch {
     }
 }
 
-fn merge_bitmaps<K: Ord>(bitmaps: &mut BTreeMap<K, Bitmap>, others: BTreeMap<K, Bitmap>) {
-    others.into_iter().for_each(|(key, nodes)| bitmaps.entry(key).or_default().union_with(&nodes));
+/// Returns the time of the Q-th of `votes`.
+fn find_quorum_time(config: &Config, mut votes: Vec<(ProtocolTime, NodeId)>) -> Option<ProtocolTime> {
+    if config.stakes.is_some() {
+        votes.sort_unstable();
+        config.find_quorum_value(votes)
+    } else {
+        let index = Some(config.get_quorum() - 1).filter(|&index| index < votes.len())?;
+        Some(votes.select_nth_unstable(index).1.0)
+    }
 }
 
 #[inline]

@@ -136,15 +136,16 @@ impl ScheduleReader {
         faults
     }
 
-    /// Returns the first slot after the described batches, up to `last_slot`, in which a node restarts with a damaged disk.
-    pub fn find_disk_damage_slot(&self, last_slot: Slot) -> Option<Slot> {
-        let schedule = Some(self.faults.load().clone()).filter(|schedule| schedule.has_fault(FaultKind::Crash))?;
+    /// Returns the slots after the described batches, up to `last_slot`, in which a node restarts with a damaged disk.
+    pub fn list_disk_damage_slots(&self, last_slot: Slot) -> BTreeSet<Slot> {
+        let schedule = self.faults.load().clone();
+        if !schedule.has_fault(FaultKind::Crash) {
+            return BTreeSet::new();
+        }
         let mut cursor = self.node_actions.clone();
         cursor.replace_schedule(schedule);
-        let restart = cursor
-            .take_actions(self.config.get_slot_start(last_slot + 1) - 1)
-            .find(|timed| timed.action.is_disk_damage());
-        restart.map(|timed| self.config.get_slot_at(timed.time))
+        let actions = cursor.take_actions(self.config.get_slot_start(last_slot + 1) - 1);
+        actions.filter(|timed| timed.action.is_disk_damage()).map(|timed| self.config.get_slot_at(timed.time)).collect()
     }
 
     /// Advances past a `batch` that an earlier process has described. It appends to `offset_changes`.

@@ -7,7 +7,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use slotsim_metrics::RowReceivers;
-use slotsim_recording::{ArrivalKey, BinScale, SampleKind, UnroundedSamples, to_milliseconds};
+use slotsim_recording::{ArrivalKey, BinScale, RawArrivals, SampleKind, to_milliseconds};
 use slotsim_scenario::TraceFilter;
 use slotsim_state::Saveable;
 use slotsim_types::NodeId;
@@ -63,8 +63,8 @@ pub fn read_traced_arrivals(directory: &Path, slot: u64) -> Result<Vec<TracedArr
 pub(crate) struct PendingArrivals(BTreeMap<ArrivalKey, BTreeMap<NodeId, u16>>);
 
 impl PendingArrivals {
-    pub fn add_samples(&mut self, filter: &TraceFilter, samples: &UnroundedSamples) {
-        for (key, arrivals) in &samples.arrivals {
+    pub fn add_samples(&mut self, filter: &TraceFilter, samples: &RawArrivals) {
+        for (key, arrivals) in samples {
             for arrival in arrivals.iter().filter(|arrival| filter.contains(arrival.validator, key.slot)) {
                 self.0.entry(*key).or_default().insert(arrival.validator, arrival.bin);
             }

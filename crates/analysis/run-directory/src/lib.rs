@@ -23,6 +23,8 @@ mod options;
 mod recheck;
 mod recorder;
 mod recording_file;
+mod reporter;
+mod reports;
 mod save_times;
 mod size_estimate;
 mod table;
@@ -42,12 +44,14 @@ pub use recheck::{
     input_files::verify_input_files,
     replay::{count_final_rows, replay_recording},
 };
-pub use recorder::{InputReader, Recorder};
+pub use recorder::{InputReader, Merge, MergeStatus, Recorder};
+pub use reporter::Reporter;
+pub use reports::{Report, ReportedBatch, SegmentReport, Window};
 pub use save_times::{BatchReader, SaveTimes, read_save_times};
 pub use size_estimate::{estimate_remaining_bytes, estimate_result_bytes, estimate_trace_bytes};
 pub use slotsim_checker::{
-    Audit, AuditCheckpoint, DiskTime, ExcessCause, Finding, ModelExcess, PromiseResult, PromiseStatus, Promises,
-    RecoveryTimes, SlotSet, ViolationKind, find_chain_end,
+    Audit, AuditCheckpoint, AuditStart, DiskTime, ExcessCause, Finding, ModelExcess, PromiseResult, PromiseStatus,
+    Promises, Question, QuestionKind, RecoveryTimes, SlotSet, ViolationKind, find_chain_end,
 };
 pub use slotsim_metrics::{
     AttackResult, BuilderResult, ColumnType, DelayBound, DelayExcess, EXIT_INCOMPLETE, FaultFreeSlots, Findings,

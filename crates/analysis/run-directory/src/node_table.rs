@@ -9,10 +9,12 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use slotsim_metrics::{RowOutcome, SlotRow, Summary};
-use slotsim_recording::{Action, BinScale, OpenBatch, SampleKind, SlotBatch, to_milliseconds};
+use slotsim_recording::{
+    Action, ArrivalKey, BinScale, ClosedBatch, RawArrivals, SampleKind, SlotBatch, to_milliseconds,
+};
 use slotsim_scenario::FaultKind;
 use slotsim_state::Saveable;
-use slotsim_types::{Nanos, NodeId, Slot, Statement, StatementKind, View};
+use slotsim_types::{Config, Nanos, NodeId, Slot, Statement, StatementKind, View};
 use std::collections::BTreeSet;
 
 pub const NODES_CSV_FILE: &str = "nodes.csv";
@@ -65,12 +67,58 @@ struct TimeSum {
 }
 
 /// The figures of each node that the recording lacks.
-#[derive(BorshSerialize, BorshDeserialize, Saveable)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, Saveable)]
 pub(crate) struct NodeMeasurements {
     /// Indexed by node id, like `arrival_times`: the bytes and the messages that it sent.
     traffic: Vec<(u64, u64)>,
     arrival_times: Vec<[TimeSum; ARRIVAL_KINDS.len()]>,
     first_measured_slot: Option<Slot>,
+}
+
+impl NodeMeasurements {
+    pub fn new(config: &Config) -> NodeMeasurements {
+        NodeMeasurements {
+            traffic: vec![Default::default(); config.get_node_count()],
+            arrival_times: vec![Default::default(); config.get_node_count()],
+            first_measured_slot: None,
+        }
+    }
+
+    pub fn add_traffic(&mut self, options: &RecorderOptions, slot: Slot, node_traffic: &[(NodeId, u64, u64)]) {
+        if slot > options.scenario.get_final_slot() {
+            return;
+        }
+        for &(node, byte_count, message_count) in node_traffic {
+            let traffic = &mut self.traffic[node.as_usize()];
+            *traffic = (traffic.0 + byte_count, traffic.1 + message_count);
+        }
+    }
+
+    pub fn add_arrivals(&mut self, options: &RecorderOptions, slot: Slot, raw_arrivals: &RawArrivals) {
+        let (config, scale) = (&options.config, BinScale::new(options.config.timing.slot_duration));
+        // Later arrivals belong to a catch-up.
+        let is_counted = |key: &ArrivalKey| slot <= options.scenario.get_final_slot().min(key.slot + 1);
+        for (key, arrivals) in raw_arrivals.iter().filter(|(key, _)| is_counted(key)) {
+            let Some(kind_index) = ARRIVAL_KINDS.iter().position(|&kind| kind == key.kind) else { continue };
+            for arrival in arrivals {
+                // `ClosedBatch::correct_late_arrivals` changes only the bin.
+                let offset = config.get_slot_offset(key.slot, arrival.received_at);
+                let reported_at = arrival.reported_at.filter(|_| arrival.bin != scale.get_bin(offset));
+                let time = reported_at.map_or(offset, |time| config.get_slot_offset(key.slot, time));
+                let sum = &mut self.arrival_times[arrival.validator.as_usize()][kind_index];
+                *sum = TimeSum { total: sum.total + i128::from(time), count: sum.count + 1 };
+            }
+        }
+    }
+
+    pub fn add_sums(&mut self, other: &NodeMeasurements) {
+        for (total, part) in self.traffic.iter_mut().zip(&other.traffic) {
+            *total = (total.0 + part.0, total.1 + part.1);
+        }
+        for (sum, part) in self.arrival_times.iter_mut().flatten().zip(other.arrival_times.iter().flatten()) {
+            *sum = TimeSum { total: sum.total + part.total, count: sum.count + part.count };
+        }
+    }
 }
 
 /// Sums what each node did. Counts come from the recording and the rows, which a resumed run supplies again.
@@ -90,37 +138,15 @@ impl NodeTable {
             options: options.clone(),
             rows: vec![NodeRow::default(); node_count],
             fault_kinds: vec![BTreeSet::new(); node_count],
-            measurements: NodeMeasurements {
-                traffic: vec![Default::default(); node_count],
-                arrival_times: vec![Default::default(); node_count],
-                first_measured_slot: None,
-            },
+            measurements: NodeMeasurements::new(&options.config),
         }
     }
 
-    pub fn add_measurements(&mut self, batch: &OpenBatch) {
-        self.measurements.first_measured_slot.get_or_insert(batch.slot);
-        if self.is_after_final_slot(batch.slot) {
-            return;
-        }
-        for &(node, byte_count, message_count) in &batch.node_traffic {
-            let traffic = &mut self.measurements.traffic[node.as_usize()];
-            *traffic = (traffic.0 + byte_count, traffic.1 + message_count);
-        }
-        let scale = BinScale::new(self.options.config.timing.slot_duration);
-        // Later arrivals belong to a catch-up.
-        for (key, arrivals) in batch.arrivals.iter().filter(|(key, _)| batch.slot <= key.slot + 1) {
-            let Some(kind_index) = ARRIVAL_KINDS.iter().position(|&kind| kind == key.kind) else { continue };
-            for arrival in arrivals {
-                // `OpenBatch::correct_late_arrivals` changes only the bin.
-                let config = &self.options.config;
-                let offset = config.get_slot_offset(key.slot, arrival.received_at);
-                let reported_at = arrival.reported_at.filter(|_| arrival.bin != scale.get_bin(offset));
-                let time = reported_at.map_or(offset, |time| config.get_slot_offset(key.slot, time));
-                let sum = &mut self.measurements.arrival_times[arrival.validator.as_usize()][kind_index];
-                *sum = TimeSum { total: sum.total + i128::from(time), count: sum.count + 1 };
-            }
-        }
+    /// Adds the traffic of `batch`, and its `raw_arrivals`.
+    pub fn add_measurements(&mut self, batch: &ClosedBatch, raw_arrivals: &RawArrivals) {
+        self.measurements.first_measured_slot.get_or_insert(batch.batch.slot);
+        self.measurements.add_traffic(&self.options, batch.batch.slot, &batch.details.node_traffic);
+        self.measurements.add_arrivals(&self.options, batch.batch.slot, raw_arrivals);
     }
 
     /// Starts the arrival times and the traffic again, after a batch that was added without them.

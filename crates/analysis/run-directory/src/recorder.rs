@@ -1,13 +1,16 @@
-//! Drives the checker during a run: seals batches, audits disks and writes the results.
+//! Drives the checker during a run: closes batches, audits disks and writes the results.
 
 mod audits;
 mod batches;
 mod downlink_excess;
 mod integrity;
+mod merge;
 mod replays;
 mod resume;
 mod state;
+mod windows;
 
+pub use merge::{Merge, MergeStatus};
 pub use resume::InputReader;
 
 use crate::{
@@ -20,7 +23,8 @@ use crate::{
     recheck::seal::create_input_seal,
     recording_file::{Header, RecordingWriter},
 };
-use slotsim_checker::{Audit, Auditor, CustodyAuditor, DiskTime};
+use audits::Disks;
+use slotsim_checker::{Audit, Auditor, CustodyAuditor, DiskLedger, DiskObserver, DiskTime, Question};
 use slotsim_checkpoint::FilePrefix;
 use slotsim_metrics::{Analysis, Findings, Outcomes, Progress, SlotRow, Summary};
 use slotsim_recording::{EngineReport, Entry, EventCollector, FailedRetrieval, ScheduleReader, SlowRetrieval};
@@ -42,11 +46,18 @@ const MAX_DISK_LEAD_SLOTS: u64 = 5;
 /// [`Recorder::finish`].
 pub struct Recorder {
     options: RecorderOptions,
-    /// The inputs of the batches that are not sealed.
+    /// The inputs of the batches that are not closed.
     pending: EventCollector,
     analysis: Analysis,
     pending_arrivals: PendingArrivals,
     auditor: Auditor,
+    /// Whether [`Recorder::advance`] uses `observer` and `ledger` instead of `auditor`.
+    has_ledger: bool,
+    observer: DiskObserver,
+    /// `None` while [`Recorder::edit_ledger`] lends it.
+    ledger: Option<DiskLedger>,
+    /// The first question of the ledger since a [`Merge`] took it.
+    first_question: Option<Question>,
     custody_auditor: CustodyAuditor,
     schedule: ScheduleReader,
     workload: ScenarioWorkload,
@@ -85,9 +96,15 @@ struct UnopenedFiles {
 impl Recorder {
     /// Returns a recorder that writes no files. [`Recorder::finish_with_rows`] returns its rows.
     pub fn new_in_memory(options: RecorderOptions) -> Recorder {
+        let RecorderOptions { config, backend, faults, .. } = options.clone();
+        let analysis = Analysis::new(config.clone(), backend.clone(), options.slot_count);
         Recorder {
+            observer: DiskObserver::new(config, backend, faults, Slot::GENESIS, None),
+            ledger: Some(DiskLedger::new(&analysis.checker)),
+            first_question: None,
+            has_ledger: false,
             pending: EventCollector::new(options.config.clone(), None, Slot::GENESIS),
-            analysis: Analysis::new(options.config.clone(), options.backend.clone(), options.slot_count),
+            analysis,
             pending_arrivals: PendingArrivals::default(),
             auditor: Auditor::new(options.backend.clone()),
             custody_auditor: CustodyAuditor::default(),
@@ -156,6 +173,11 @@ impl Recorder {
         self.is_wall_clock = true;
     }
 
+    /// Makes the audits follow the nodes' logs of their shards, which the machine model writes. Call it before the first slot.
+    pub fn enable_ledger(&mut self) {
+        self.has_ledger = true;
+    }
+
     pub fn get_options(&self) -> &RecorderOptions {
         &self.options
     }
@@ -189,7 +211,7 @@ impl Recorder {
 
     /// Returns the first unchecked slot, up to `last_slot`, in which a fault damages a disk.
     pub fn find_disk_damage_slot(&self, last_slot: Slot) -> Option<Slot> {
-        self.schedule.find_disk_damage_slot(last_slot)
+        self.schedule.list_disk_damage_slots(last_slot).pop_first()
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -228,7 +250,7 @@ impl Recorder {
             let open_slot = self.pending.get_first_open_slot();
             let is_damage_due = audited_slot > self.checkpoint_slot
                 && audit.get_disk_time() != DiskTime::Watermark
-                && self.schedule.find_disk_damage_slot(open_slot + MAX_DISK_LEAD_SLOTS).is_some();
+                && !self.schedule.list_disk_damage_slots(open_slot + MAX_DISK_LEAD_SLOTS).is_empty();
             if is_release_due || is_damage_due || self.checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL {
                 files.write_checkpoint(&self.auditor.create_checkpoint())?;
                 (self.checkpoint_time, self.checkpoint_slot) = (Instant::now(), audited_slot);
@@ -269,20 +291,13 @@ impl Recorder {
         on_audited: impl FnOnce(&mut Recorder) -> Result<()>,
     ) -> Result<(Summary, Vec<SlotRow>)> {
         self.open_files()?;
-        let settings = self.options.scenario.get_settings();
-        let report = EngineReport {
-            dropped_faults: settings.dropped_faults.clone(),
-            speedup: Some(settings.get_speedup()),
-            ..report
-        };
-        let has_ended = report.is_complete;
-        if has_ended {
+        if report.is_complete {
             collectors.into_iter().for_each(|collector| self.pending.merge_from(collector));
             while self.pending.has_inputs() {
                 self.check_next_batch(audit)?;
             }
             if self.may_lack_audits {
-                self.audit_disks(audit)?;
+                self.audit_disks(&mut Disks::Direct(audit))?;
                 self.audit_retrievals(audit)?;
             }
             self.audit_final_disks(audit)?;
@@ -290,6 +305,17 @@ impl Recorder {
         } else if let Some(files) = &mut self.files {
             files.write_checkpoint(&self.auditor.create_checkpoint())?;
         }
+        self.write_results(report)
+    }
+
+    fn write_results(mut self, report: EngineReport) -> Result<(Summary, Vec<SlotRow>)> {
+        let settings = self.options.scenario.get_settings();
+        let report = EngineReport {
+            dropped_faults: settings.dropped_faults.clone(),
+            speedup: Some(settings.get_speedup()),
+            ..report
+        };
+        let has_ended = report.is_complete;
         self.verify_files(|_| true)?;
         self.add_entry(Entry::End(serde_json::to_string(&report).with_path(RECORDING_FILE.as_ref())?))?;
         let node_hosts = report.node_hosts.clone();

@@ -16,7 +16,7 @@ use std::{
 const MAGIC: [u8; 8] = *b"slotsimE";
 
 /// Every entry of an earlier version is valid in this one. `CHANGELOG.md` lists what each version adds.
-pub(crate) const RECORDING_VERSION: u32 = 7;
+pub(crate) const RECORDING_VERSION: u32 = 8;
 const PREFIX_BYTES: u64 = (MAGIC.len() + size_of::<u32>()) as u64;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

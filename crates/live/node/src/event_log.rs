@@ -33,7 +33,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 /// The magic number, then the format version. Every entry of an earlier version is valid in this one.
-const FILE_HEADER: &[u8; 8] = b"slotlog\x08";
+const FILE_HEADER: &[u8; 8] = b"slotlog\x0b";
 const _: () = assert!(is_valid_version(FILE_HEADER[7]));
 
 /// Every format version has odd parity (1, 2, 4, 7 and so on), so that no flipped bit turns one into another.

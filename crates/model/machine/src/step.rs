@@ -1,5 +1,6 @@
 //! Handles one event of one machine.
 
+mod custody;
 mod disk;
 mod faults;
 mod link;
@@ -90,13 +91,13 @@ impl<E: Engine> Step<'_, E> {
             }
             EventKind::Completion { .. } => match event.input {
                 Input::Flushed => {
-                    let disk = &mut *machine.disk;
-                    self.engine.sync_writes(&mut disk.contents, disk.journal.complete_flush())?;
+                    self.complete_flush()?;
                     true
                 }
                 Input::BackgroundCompleted(BackgroundResult::ShardsStored(ref shards)) => {
                     let shards = shards.clone();
                     self.engine.sync_shards(&mut machine.disk.contents, &shards)?;
+                    self.record_written_shards(shards.iter().map(|shard| shard.payload));
                     true
                 }
                 Input::ProofComputed(block) => self.finish_proof(block)?,

@@ -254,6 +254,10 @@ impl TraceFilter {
     }
 
     pub fn contains(&self, node: NodeId, slot: Slot) -> bool {
-        self.slots.contains(slot.0) && self.nodes.contains(node)
+        self.contains_slot(slot) && self.nodes.contains(node)
+    }
+
+    pub fn contains_slot(&self, slot: Slot) -> bool {
+        self.slots.contains(slot.0)
     }
 }

@@ -62,6 +62,11 @@ impl Bitmap {
         self.count_members();
     }
 
+    /// Returns the members that are also in `other`.
+    pub fn intersect(&self, other: &Bitmap) -> Bitmap {
+        Bitmap::from_words(self.words.iter().zip(&other.words).map(|(own, other)| own & other).collect())
+    }
+
     /// Returns the members that are not in `other`.
     pub fn subtract(&self, other: &Bitmap) -> Bitmap {
         let other_words = other.words.iter().chain(std::iter::repeat(&0));

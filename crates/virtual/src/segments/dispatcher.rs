@@ -30,7 +30,7 @@ struct FinalPass {
 
 enum Report {
     Draft { index: usize, end: NodeStates },
-    FinalPass { round: usize, index: usize, result: Result<Segment> },
+    FinalPass { round: usize, index: usize, result: Result<Box<Segment>> },
     Panic,
 }
 
@@ -123,7 +123,7 @@ impl<'a> Dispatcher<'a> {
         match report {
             Report::Draft { index, end } => drop(self.drafts.insert(index, Arc::new(end))),
             Report::FinalPass { round, index, result } if round == self.round.load(Ordering::Relaxed) => {
-                self.finished.insert(index, result?);
+                self.finished.insert(index, *result?);
             }
             Report::FinalPass { .. } => {}
             Report::Panic => panic!("a segment thread panicked"),
@@ -181,7 +181,7 @@ fn run_tasks(
             recv(final_passes) -> task => {
                 let Ok(FinalPass { round, index, start }) = task else { return };
                 if let Some(result) = simulator.run_final_pass(index, start, || get_round() != round).transpose() {
-                    _ = reports.send(Report::FinalPass { round, index, result });
+                    _ = reports.send(Report::FinalPass { round, index, result: result.map(Box::new) });
                 }
             }
             recv(drafts) -> task => {

@@ -5,9 +5,14 @@ use super::{
     renaming::Renamer,
 };
 use crate::{
-    archive::SharedChain, audit::WorkerImage, error::Result, node_states::NodeStates, setup::Setup, worker::Worker,
+    archive::SharedChain,
+    error::Result,
+    node_states::NodeStates,
+    reporting::{ReadSchedule, find_audit_start, report_slots},
+    setup::Setup,
+    worker::Worker,
 };
-use slotsim_results::EventCollector;
+use slotsim_results::{AuditStart, EventCollector, Report};
 use slotsim_scenario::Scenario;
 use slotsim_state::Rewriter;
 use slotsim_types::Slot;
@@ -31,8 +36,10 @@ pub enum Start {
 pub struct Segment {
     /// `None` if the start was known.
     pub guessed_start: Option<NodeStates>,
-    /// The checker's input for each slot.
-    pub slots: Vec<(EventCollector, WorkerImage)>,
+    pub report: Report,
+    /// That of the slots after the segment.
+    pub audit_start: Option<AuditStart>,
+    pub event_count: u64,
     pub end: NodeStates,
 }
 
@@ -116,17 +123,15 @@ impl<'a> Simulator<'a> {
                 (self.load_worker(&nodes, None)?, Some(nodes))
             }
         };
-        let mut slots = Vec::new();
-        for slot in (first_slot.0..end_slot.0).map(Slot) {
-            if is_cancelled() {
-                return Ok(None);
-            }
-            worker.run_slot(slot);
-            let mut image = WorkerImage::default();
-            worker.fill_image(slot, &mut image);
-            slots.push((std::mem::replace(&mut worker.engine.collector, self.create_collector()), image));
-        }
-        Ok(Some(Segment { guessed_start, slots, end: self.save_nodes(&mut worker, end_slot) }))
+        let (setup, placement, slots) = (&self.setup, &self.plan.placement, first_slot..end_slot);
+        let report = report_slots(setup, placement, &mut worker, slots, ReadSchedule::EachSlot, is_cancelled)?;
+        Ok(report.map(|report| Segment {
+            guessed_start,
+            report,
+            audit_start: find_audit_start(setup, &worker),
+            event_count: worker.event_count,
+            end: self.save_nodes(&mut worker, end_slot),
+        }))
     }
 
     fn rename_draft(&self, draft: &NodeStates, chain: SharedChain) -> Result<NodeStates> {

@@ -10,7 +10,7 @@ use crate::{
     disks::{Audit, DiskTime},
     timeline::DiskLoss,
 };
-use slotsim_recording::{CustodyAudit, Entry, OpenBatch};
+use slotsim_recording::{BatchDetails, CustodyAudit, Entry};
 use slotsim_state::{ChunkedVec, Saveable};
 use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,7 +33,7 @@ pub struct CustodyAuditor {
     erased_shards: BTreeMap<Slot, Bitmap>,
     /// [`ShardWrites::writers`](slotsim_recording::ShardWrites::writers) of the next batch, once it is recorded.
     shard_writers: Option<BTreeMap<PayloadId, Bitmap>>,
-    /// [`OpenBatch::complete_validators`] of the latest batch, if the disks are ahead of the checker.
+    /// [`BatchDetails::complete_validators`] of the latest batch, if the disks are ahead of the checker.
     pub complete_validators: BTreeMap<Slot, Bitmap>,
     /// The highest slot that was saved by the end of the latest batch.
     saved_slot: Slot,
@@ -89,7 +89,7 @@ impl CustodyAuditor {
         self.interrupted_losses = self.losses.take();
     }
 
-    /// `repairs` is [`OpenBatch::repairs`] of the next batch of `checker`.
+    /// `repairs` is [`BatchDetails::repairs`] of the next batch of `checker`.
     pub fn add_repairs(&mut self, checker: &Checker, repairs: BTreeMap<Slot, Bitmap>) {
         self.repairs.insert(checker.run.timeline.next_batch_slot, repairs);
     }
@@ -130,6 +130,10 @@ impl CustodyAuditor {
         let unrepaired = self.list_unrepaired_validators();
         (unrepaired != checker.run.timeline.unrepaired || !losses.is_empty())
             .then(|| CustodyAudit { unrepaired, lost_payloads: lost_payloads.into_iter().collect() })
+    }
+
+    pub fn has_unrepaired_validators(&self) -> bool {
+        self.cursors.values().any(|validators| !validators.is_empty())
     }
 
     fn list_unrepaired_validators(&self) -> Bitmap {
@@ -281,6 +285,7 @@ impl CustodyAuditor {
     fn advance_cursors(&mut self, checker: &Checker, audit: &mut dyn Audit) {
         let last_slot = checker.run.chain.saved_slot.min(checker.run.chain.get_last_slot());
         let mut pending = std::mem::take(&mut self.cursors);
+        pending.retain(|_, validators| !validators.is_empty());
         let needs_snapshot = checker.run.config.custody_retention_slots.is_some() && !pending.is_empty();
         let snapshots = if needs_snapshot { list_snapshots(audit, Slot(u64::MAX)) } else { Vec::new() };
         // Disks that are far ahead have only later snapshots.
@@ -319,7 +324,7 @@ fn list_former_holders(losses: &[DiskLoss], slot: Slot, saved_slot: Slot) -> Bit
 
 /// Returns the validators that were certainly unrepaired at the first disk loss of `batch`, the next one of `checker`; `None` if
 /// no repair can have ended by then. The audit after the batch lists the others again unless they have all their shards.
-pub fn find_early_repairs(checker: &Checker, batch: &OpenBatch) -> Option<CustodyAudit> {
+pub fn find_early_repairs(checker: &Checker, batch: &BatchDetails) -> Option<CustodyAudit> {
     let loss_time = batch.disk_loss_times.iter().min()?;
     let saved_slot = checker.run.chain.saved_slot.max(batch.find_saved_slot(*loss_time));
     let is_unrepaired = |validator: &NodeId| {
@@ -350,7 +355,6 @@ pub fn list_decidable_losses(checker: &Checker, custody: &CustodyAudit, audit: &
 
 /// Returns whether the disks, which may be ahead of the checker, have saved the slot that ends the custody of `slot`.
 pub(crate) fn has_expired_on_disk(checker: &Checker, slot: Slot, audit: &mut dyn Audit) -> bool {
-    checker.run.config.custody_retention_slots.is_some_and(|slot_count| {
-        checker.run.config.iter_validators().any(|node| audit.read_chain(node, slot + slot_count, 1).is_some())
-    })
+    let config = &checker.run.config;
+    config.custody_retention_slots.is_some_and(|slot_count| audit.has_block_after(config, slot + slot_count))
 }

@@ -4,9 +4,11 @@ use crate::{
     checker::Checker,
     disks::{Audit, CHAIN_READ_LIMIT, get_batch_length, map_payloads},
 };
-use slotsim_recording::{Entry, PayloadAudit, StateAudit};
+use slotsim_recording::{PayloadAudit, StateAudit};
 use slotsim_state::Saveable;
-use slotsim_types::{Backend, Bitmap, Blob, EncodedPayload, ExecutionState, NodeId, PayloadId, Slot};
+use slotsim_types::{
+    Aggregate, Backend, Bitmap, Blob, Block, Config, EncodedPayload, ExecutionState, NodeId, PayloadId, Slot,
+};
 use std::sync::Arc;
 
 /// Re-executes the proven payloads in slot order.
@@ -24,7 +26,7 @@ pub struct Auditor {
 pub type AuditCheckpoint = (Slot, Option<Blob>);
 
 /// The holders of valid shards of a payload, and the payload if their shards rebuild it.
-type RebuildResult = (Bitmap, Option<Arc<dyn EncodedPayload>>);
+pub(super) type RebuildResult = (Bitmap, Option<Arc<dyn EncodedPayload>>);
 
 impl Auditor {
     pub fn new(backend: Arc<dyn Backend>) -> Auditor {
@@ -144,29 +146,38 @@ impl Auditor {
             &checker.availability.list_unconfirmed_writers(&checker.run, payload, &holders),
             payload,
         ));
-        let mut candidates: Vec<NodeId> = holders.iter().collect();
-        // Each payload is rebuilt from other holders, so that the audit reads every disk and decodes parity shards.
-        let first_index = payload.commitment.get_prefix() as usize % candidates.len().max(1);
-        candidates.rotate_left(first_index);
-        let (mut shards, mut invalid_holders) = (Vec::new(), Bitmap::default());
-        for validator in candidates {
-            if checker.run.config.count_missing_holders(&shards) == 0 {
-                break;
-            }
-            match audit.read_shard(validator, payload) {
-                Some(shard)
-                    if (shard.payload, shard.index) == (payload, validator.0) && self.backend.verify_shard(&shard) =>
-                {
-                    shards.push(shard)
-                }
-                _ => drop(invalid_holders.insert(validator)),
-            }
-        }
-        if !invalid_holders.is_empty() {
-            holders = holders.iter().filter(|&validator| !invalid_holders.contains(validator)).collect();
-        }
-        (holders, self.backend.rebuild_payload(payload, &shards))
+        rebuild_from_holders(&checker.run.config, &*self.backend, audit, payload, holders)
     }
+}
+
+/// Rebuilds `payload` from the shards of `holders`, and removes those whose shard it finds invalid.
+pub(super) fn rebuild_from_holders(
+    config: &Config,
+    backend: &dyn Backend,
+    audit: &mut dyn Audit,
+    payload: PayloadId,
+    mut holders: Bitmap,
+) -> RebuildResult {
+    let mut candidates: Vec<NodeId> = holders.iter().collect();
+    // Each payload is rebuilt from other holders, so that the audit reads every disk and decodes parity shards.
+    let first_index = payload.commitment.get_prefix() as usize % candidates.len().max(1);
+    candidates.rotate_left(first_index);
+    let (mut shards, mut invalid_holders) = (Vec::new(), Bitmap::default());
+    for validator in candidates {
+        if config.count_missing_holders(&shards) == 0 {
+            break;
+        }
+        match audit.read_shard(validator, payload) {
+            Some(shard) if (shard.payload, shard.index) == (payload, validator.0) && backend.verify_shard(&shard) => {
+                shards.push(shard)
+            }
+            _ => drop(invalid_holders.insert(validator)),
+        }
+    }
+    if !invalid_holders.is_empty() {
+        holders = holders.iter().filter(|&validator| !invalid_holders.contains(validator)).collect();
+    }
+    (holders, backend.rebuild_payload(payload, &shards))
 }
 
 /// Returns the distinct certified snapshots up to `max_slot`, highest first.
@@ -175,19 +186,30 @@ pub(crate) fn list_snapshots(audit: &mut dyn Audit, max_slot: Slot) -> Vec<Paylo
     snapshots.into_iter().rev().filter(|snapshot| snapshot.slot <= max_slot).collect()
 }
 
-/// Reads the committed blocks above `after_slot` from the disk of `node`, up to the first read that has a vote
-/// certificate.
-pub fn read_certified_blocks(audit: &mut dyn Audit, node: NodeId, mut after_slot: Slot) -> Option<Entry> {
+/// Reads the committed blocks above `after_slot` from the disk of `node`. They end with the last vote certificate up to `last_slot`,
+/// which it returns too, or else with the first one after that slot.
+pub fn read_certified_blocks(
+    audit: &mut dyn Audit,
+    node: NodeId,
+    mut after_slot: Slot,
+    last_slot: Slot,
+) -> Option<(Vec<Arc<Block>>, Arc<Aggregate>)> {
     let mut blocks = Vec::new();
     loop {
-        let segment = audit.read_chain(node, after_slot, CHAIN_READ_LIMIT)?;
+        let limit = (last_slot - after_slot.0).0.clamp(1, CHAIN_READ_LIMIT.into()) as u32;
+        let mut segment = audit.read_chain(node, after_slot, limit)?;
+        // Empty slots let a read pass `last_slot`.
+        let block_count = segment.blocks.partition_point(|block| block.slot <= last_slot).max(1);
+        if block_count < segment.blocks.len() {
+            segment = audit.read_chain(node, after_slot, block_count as u32)?;
+        }
         after_slot = segment.blocks.last().map(|block| block.slot).filter(|&slot| slot > after_slot)?;
         blocks.extend(segment.blocks);
         if let Some(certificate) = segment.vote_certificate {
             if let Some(index) = blocks.iter().rposition(|block| block.slot == certificate.statement.slot) {
                 blocks.truncate(index + 1);
             }
-            return Some(Entry::Chain { node, blocks, certificate });
+            return Some((blocks, certificate));
         }
     }
 }

@@ -36,6 +36,8 @@ pub struct AvailabilityChecker {
     pub lost_slots: BTreeSet<Slot>,
     /// The highest slot whose payload has an audit in the recording.
     pub audited_slot: Slot,
+    /// The retained payloads for which only the first audit stands.
+    pub unread_holdings_count: u64,
     /// The preceding entry, if it is an `Entry::UnreadDisks`.
     pub(crate) unread_disks: BTreeMap<Slot, Bitmap>,
     /// The caller takes them after each call.
@@ -254,6 +256,17 @@ impl AvailabilityChecker {
             let former_byzantine = byzantine.subtract(&timeline.byzantine.validators);
             self.outputs.push(AvailabilityOutput::FaultyWithoutShard { lost_disks, former_byzantine });
         }
+    }
+}
+
+/// Describes an `Entry::MissingShards`.
+pub fn describe_missing_shards(validators: &Bitmap) -> String {
+    let first = validators.iter().next().unwrap_or_default();
+    match validators.len() {
+        1 => format!("the store of validator {first} lacks the shard that it wrote"),
+        count => format!(
+            "the stores of {count} validators lack the shards that they wrote, such as that of validator {first}"
+        ),
     }
 }
 

@@ -196,11 +196,6 @@ impl Timeline {
         self.unobserved = self.unobserved.iter().filter(|node| self.nodes[node.as_usize()].is_unobserved).collect();
     }
 
-    /// Returns the slot of each node's latest start, and its [`NodeState::first_timed_slot`].
-    pub fn list_start_slots(&self) -> Vec<(Slot, Slot)> {
-        self.nodes.iter().map(|state| (state.restart_slot.unwrap_or_default(), state.first_timed_slot)).collect()
-    }
-
     pub(crate) fn count_honest(&self, nodes: &Bitmap) -> usize {
         nodes.len() - nodes.count_common(&self.byzantine.validators)
     }

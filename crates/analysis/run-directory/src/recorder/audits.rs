@@ -8,22 +8,55 @@ use crate::{
     directory::RECORDING_FILE,
     error::{Result, WithPath},
 };
-use slotsim_checker::{Audit, Auditor, list_decidable_losses, map_payloads, read_certified_blocks};
+use slotsim_checker::{
+    Audit, Auditor, DiskLedger, list_decidable_losses, map_payloads, order_chain_sources, read_certified_blocks,
+};
 use slotsim_recording::{DownlinkExcess, Entry, FailedRetrieval, FailureKind, ReplayedFailure, RetrievalAudit};
 use slotsim_types::{Bitmap, NodeId, PayloadId, ProtocolTime, Slot};
 use std::{collections::BTreeMap, ops::Range};
 
-/// The disks that are tried in one batch when the first cannot supply the committed blocks.
-const MAX_CHAIN_SOURCE_COUNT: usize = 8;
 /// A node has at least this long to return a payload.
 const RETRIEVAL_TIMEOUT_SLOTS: i64 = 8;
 const SLOW_RETRIEVAL_RETENTION_SLOTS: u64 = 64;
 const HOLDINGS_PER_ENTRY: usize = 1024;
 
+/// The source of the answers to the auditors' questions.
+pub(super) enum Disks<'a> {
+    Ledger(&'a mut DiskLedger),
+    /// The disks themselves, which are ahead of the checker by any time.
+    Direct(&'a mut dyn Audit),
+}
+
+impl Disks<'_> {
+    pub fn get_audit(&mut self) -> &mut dyn Audit {
+        match self {
+            Disks::Ledger(ledger) => *ledger,
+            Disks::Direct(audit) => *audit,
+        }
+    }
+}
+
 impl Recorder {
     /// Audits what the batches so far have saved and lost.
-    pub(super) fn audit_disks(&mut self, audit: &mut dyn Audit) -> Result<()> {
+    pub(super) fn audit_disks(&mut self, disks: &mut Disks) -> Result<()> {
         self.may_lack_audits = false;
+        match disks {
+            Disks::Ledger(ledger) => self.audit_ledger(ledger),
+            Disks::Direct(audit) => self.audit_directly(*audit),
+        }
+    }
+
+    fn audit_ledger(&mut self, ledger: &mut DiskLedger) -> Result<()> {
+        while let Some(entry) = ledger.take_chain_entry(&self.analysis.checker) {
+            self.add_entry(entry)?;
+        }
+        while let Some(payload) = ledger.take_payload_audit(&self.analysis.checker) {
+            self.add_entry(Entry::Payload(payload))?;
+        }
+        self.audit_custody(ledger)
+    }
+
+    fn audit_directly(&mut self, audit: &mut dyn Audit) -> Result<()> {
         // A coordinator that continues from the hosts' checkpoint finds the disks after later faults.
         let next_slot = self.analysis.checker.run.timeline.next_batch_slot;
         audit.set_audited_time(Some(self.options.config.get_slot_start(next_slot)));
@@ -59,7 +92,7 @@ impl Recorder {
         Ok(())
     }
 
-    /// Records the failed retrievals of the next batch. The first two arguments are the fields of its `OpenBatch`.
+    /// Records the failed retrievals of the next batch. The first two arguments are the fields of its `BatchDetails`.
     pub(super) fn record_failed_retrievals(
         &mut self,
         failed_retrievals: Vec<(NodeId, Slot, ProtocolTime, ProtocolTime)>,
@@ -139,7 +172,17 @@ impl Recorder {
         find_downlink_excess(failed, returned.collect(), |times| self.schedule.compute_downlink_capacity(node, times))
     }
 
-    pub(super) fn audit_final_disks(&mut self, audit: &mut dyn Audit) -> Result<()> {
+    /// The final audit of a run whose stores the coordinator cannot read.
+    pub(super) fn audit_final_ledger(&mut self, ledger: &mut DiskLedger) -> Result<()> {
+        let payload_count = self.audit_holdings(ledger)?;
+        self.add_entry(Entry::UnreadHoldings(payload_count as u64))?;
+        let state =
+            self.options.config.custody_retention_slots.and_then(|_| ledger.audit_state(&self.analysis.checker));
+        state.map_or(Ok(()), |state| self.add_entry(Entry::State(state)))
+    }
+
+    /// Records the holders of each retained payload, and returns the number of those payloads.
+    fn audit_holdings(&mut self, audit: &mut dyn Audit) -> Result<usize> {
         let payloads: Vec<_> = self.analysis.checker.run.iter_retained_payloads().collect();
         for chunk in payloads.chunks(HOLDINGS_PER_ENTRY) {
             audit.take_unread_nodes();
@@ -149,6 +192,11 @@ impl Recorder {
             self.add_unread_disks(losses.map(|&(slot, _)| slot).collect(), audit)?;
             self.add_audit_entry(Entry::Holdings(holdings), audit)?;
         }
+        Ok(payloads.len())
+    }
+
+    pub(super) fn audit_final_disks(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        self.audit_holdings(audit)?;
         if self.options.config.custody_retention_slots.is_some() {
             // The validators of a host that has returned stay unobserved while the chain is halted, so only the
             // reads of this audit tell which disks it lacks.
@@ -197,17 +245,12 @@ impl Recorder {
 
     /// Extends the verified chain to the reported slots, from the disks of nodes that reported them.
     fn audit_chain(&mut self, audit: &mut dyn Audit) -> Result<()> {
-        let mut sources: Vec<(NodeId, Slot)> = self.analysis.checker.run.iter_chain_sources().collect();
-        let first_index = self.analysis.checker.run.timeline.next_batch_slot.0 as usize * MAX_CHAIN_SOURCE_COUNT
-            % sources.len().max(1);
-        sources.rotate_left(first_index);
-        // One node alone may hold the highest vote certificate.
-        sources.sort_by_key(|&(_, saved_slot)| std::cmp::Reverse(saved_slot));
-        for (node, _) in sources.into_iter().take(MAX_CHAIN_SOURCE_COUNT) {
+        let run = &self.analysis.checker.run;
+        for (node, _) in order_chain_sources(run.timeline.next_batch_slot, run.iter_chain_sources().collect()) {
             while self.analysis.checker.run.chain.get_last_slot() < self.analysis.checker.run.chain.saved_slot {
                 let tip_slot = self.analysis.checker.run.chain.tip.slot;
-                if let Some(entry) = read_certified_blocks(audit, node, tip_slot) {
-                    self.add_entry(entry)?;
+                if let Some((blocks, certificate)) = read_certified_blocks(audit, node, tip_slot, Slot(u64::MAX)) {
+                    self.add_entry(Entry::Chain { node, blocks, certificate })?;
                 }
                 if self.analysis.checker.run.chain.tip.slot == tip_slot {
                     break;

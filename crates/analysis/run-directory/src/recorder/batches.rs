@@ -1,38 +1,50 @@
-//! Seals the batch of each slot, and records the entries that describe it.
+//! Completes the batch of each slot, and records the entries that describe it.
 
-use super::Recorder;
+use super::{Recorder, audits::Disks};
 use crate::{error::Result, measurement_files::write_measurements};
 use slotsim_checker::{Audit, DiskTime, find_early_repairs};
 use slotsim_recording::{
-    BatchFailures, BinScale, Entry, ShardWrites, SlotBatch, SlotConditions, list_attack_targets, list_block_economics,
-    list_slot_economics,
+    BatchFailures, BinScale, ClosedBatch, Entry, ShardWrites, SlotBatch, SlotConditions, list_attack_targets,
+    list_block_economics, list_slot_economics,
 };
 use slotsim_types::{FrozenView, NodeId};
 
 impl Recorder {
     pub(super) fn check_next_batch(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        let batch = self.pending.take_first_batch().close(&self.options.config);
+        match self.has_ledger {
+            true => self.check_observed_batch(batch, audit),
+            false => self.check_batch(batch, &mut Disks::Direct(audit)),
+        }
+    }
+
+    pub(super) fn check_batch(&mut self, mut closed_batch: ClosedBatch, disks: &mut Disks) -> Result<()> {
         // Only the last batch of an earlier process can have left any.
-        self.audit_retrievals(audit)?;
+        self.audit_retrievals(disks.get_audit())?;
         if self.is_wall_clock && !self.analysis.is_wall_clock() {
             self.add_entry(Entry::WallClock)?;
         }
-        let mut open_batch = self.pending.take_first_batch();
-        open_batch.correct_late_arrivals(|key| self.analysis.get_viewers_without_payload(key));
+        let has_clock_offsets = self.options.faults.load().has_clock_fault();
+        let mut samples = std::mem::take(&mut closed_batch.raw_arrivals);
+        closed_batch.correct_late_arrivals(&mut samples, &self.analysis);
         if let Some(files) = &mut self.files {
-            files.nodes.add_measurements(&open_batch);
-            files.trace.iter_mut().try_for_each(|trace| trace.write_events(std::mem::take(&mut open_batch.traced)))?;
+            files.nodes.add_measurements(&closed_batch, &samples);
+            let events = &mut closed_batch.details.traced;
+            files.trace.iter_mut().try_for_each(|trace| trace.write_events(std::mem::take(events)))?;
         }
-        let timely_views = std::mem::take(&mut open_batch.timely_views);
-        let bid_bases = std::mem::take(&mut open_batch.bid_bases);
-        let mut failed_retrievals = std::mem::take(&mut open_batch.failed_retrievals);
-        failed_retrievals.sort();
-        let mut slow_retrievals = std::mem::take(&mut open_batch.slow_retrievals);
-        slow_retrievals.sort();
-        let holders_at_failure = std::mem::take(&mut open_batch.holders_at_failure);
-        let (reports, repairs) = (open_batch.take_failure_reports(), std::mem::take(&mut open_batch.repairs));
-        if let DiskTime::Ahead(time) = audit.get_disk_time() {
-            let writers = std::mem::take(&mut open_batch.shard_writers);
-            self.custody_auditor.complete_validators = std::mem::take(&mut open_batch.complete_validators);
+        if has_clock_offsets {
+            closed_batch.count_early_views(&self.options.config, &samples, &self.analysis);
+        }
+        closed_batch.group_arrivals(&mut samples, &self.analysis);
+        closed_batch.add_old_saves(|node| self.analysis.checker.run.timeline.nodes[node.as_usize()].first_timed_slot);
+        let ClosedBatch { mut batch, arrivals, mut true_times, mut details, .. } = closed_batch;
+        let (reports, repairs) = (details.take_failure_reports(), std::mem::take(&mut details.repairs));
+        if let Disks::Ledger(ledger) = disks {
+            ledger.apply_batch(&self.analysis.checker, &batch, &details.shards);
+        }
+        if let DiskTime::Ahead(time) = disks.get_audit().get_disk_time() {
+            let writers = std::mem::take(&mut details.shards.writers);
+            self.custody_auditor.complete_validators = std::mem::take(&mut details.complete_validators);
             let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
             self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
             if !repairs.is_empty() {
@@ -42,53 +54,42 @@ impl Recorder {
             // Such an engine continues only from checkpoints, which have the repairs.
             self.custody_auditor.add_repairs(&self.analysis.checker, repairs);
         }
-        if let Some(custody) = find_early_repairs(&self.analysis.checker, &open_batch) {
+        if let Some(custody) = find_early_repairs(&self.analysis.checker, &details) {
             self.add_entry(Entry::Custody(custody))?;
         }
-        let has_clock_offsets = self.options.faults.load().has_clock_fault();
-        if has_clock_offsets {
-            let analysis = &self.analysis;
-            open_batch.count_early_views(
-                &self.options.config,
-                |key| analysis.get_viewers_without_payload(key),
-                |key| analysis.get_receivers(key),
-            );
-        }
-        let (mut batch, arrivals, samples) = open_batch
-            .seal(self.analysis.checker.run.timeline.list_start_slots(), |key| self.analysis.get_receivers(key));
         if let Some(filter) = &self.options.trace {
             self.pending_arrivals.add_samples(filter, &samples);
         }
-        if let Some(files) = self.files.as_ref().filter(|files| !files.nodes.is_after_final_slot(batch.slot))
-            && audit.get_disk_time() != DiskTime::Watermark
+        let is_live = disks.get_audit().get_disk_time() != DiskTime::Watermark;
+        if let Some(files) = self.files.as_ref().filter(|files| is_live && !files.nodes.is_after_final_slot(batch.slot))
         {
             write_measurements(&files.directory, batch.slot, (&files.nodes.measurements, &self.pending_arrivals))?;
         }
         self.analysis.row_receivers = self.options.trace.as_ref().map(|_| Vec::new());
-        self.record_faults(&mut batch, &timely_views)?;
+        self.record_faults(&mut batch, &details.timely_views)?;
         for economics in list_slot_economics(&self.options.config, &self.workload, &batch) {
             self.add_entry(Entry::Economics(economics))?;
         }
-        for economics in list_block_economics(&self.options.config, &self.workload, &batch, &bid_bases) {
+        for economics in list_block_economics(&self.options.config, &self.workload, &batch, &details.bid_bases) {
             self.add_entry(Entry::BlockEconomics(economics))?;
         }
-        self.add_entry(Entry::TrueTimes(samples.into_true_times(&self.options.config, &self.schedule.clocks)))?;
+        self.schedule.clocks.add_true_times(&self.options.config, &samples, &mut true_times);
+        self.add_entry(Entry::TrueTimes(true_times))?;
         self.record_clock_offsets(&batch, has_clock_offsets)?;
         self.add_entry(Entry::Arrivals(arrivals))?;
         if !reports.is_empty() || self.analysis.needs_crashed_nodes() {
             self.add_entry(Entry::Failures(BatchFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
         }
-        if !slow_retrievals.is_empty() {
-            self.add_entry(Entry::SlowRetrievals(slow_retrievals))?;
+        if !details.slow_retrievals.is_empty() {
+            self.add_entry(Entry::SlowRetrievals(details.slow_retrievals))?;
         }
-        self.record_failed_retrievals(failed_retrievals, &holders_at_failure, audit)?;
+        self.record_failed_retrievals(details.failed_retrievals, &details.holders_at_failure, disks.get_audit())?;
         // A live run continues after its last batch, so the trace must be durable and verifiable up to each one.
-        let is_live = audit.get_disk_time() != DiskTime::Watermark;
         let trace_prefixes = if is_live { self.sync_trace()? } else { None };
-        self.add_audit_entry(Entry::Batch(Box::new(batch)), audit)?;
+        self.add_audit_entry(Entry::Batch(Box::new(batch)), disks.get_audit())?;
         trace_prefixes.into_iter().try_for_each(|entry| self.add_entry(entry))?;
-        self.audit_disks(audit)?;
-        self.audit_retrievals(audit)?;
+        self.audit_disks(disks)?;
+        self.audit_retrievals(disks.get_audit())?;
         self.write_arrivals()
     }
 

@@ -83,12 +83,13 @@ impl Recorder {
         } else if let Some(mut inputs) = files.first_unmeasured_slot.is_none().then(|| read_inputs(slot)).flatten() {
             let mut collector = EventCollector::new(self.options.config.clone(), None, slot);
             collector.merge_from(&mut inputs);
-            let mut batch = collector.take_first_batch();
-            batch.correct_late_arrivals(|key| self.analysis.get_viewers_without_payload(key));
-            files.nodes.add_measurements(&batch);
+            let mut batch = collector.take_first_batch().close(&self.options.config);
+            let mut arrivals = std::mem::take(&mut batch.raw_arrivals);
+            batch.correct_late_arrivals(&mut arrivals, &self.analysis);
+            files.nodes.add_measurements(&batch, &arrivals);
             if let Some(filter) = &self.options.trace {
-                let (.., samples) = batch.seal(self.analysis.checker.run.timeline.list_start_slots(), |_| None);
-                self.pending_arrivals.add_samples(filter, &samples);
+                batch.group_arrivals(&mut arrivals, &self.analysis);
+                self.pending_arrivals.add_samples(filter, &arrivals);
             }
         } else {
             files.first_unmeasured_slot.get_or_insert(slot);

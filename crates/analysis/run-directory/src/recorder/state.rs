@@ -28,6 +28,8 @@ impl Recorder {
             analysis,
             pending_arrivals,
             auditor,
+            observer,
+            ledger,
             custody_auditor,
             schedule,
             files,
@@ -37,6 +39,8 @@ impl Recorder {
             generation_number,
             slow_retrievals,
             options: _,
+            has_ledger: _,
+            first_question: _,
             workload: _,
             unopened_files: _,
             may_lack_audits: _,
@@ -55,6 +59,8 @@ impl Recorder {
             saver.save_value(auditor);
             saver.save_value(custody_auditor);
             saver.save_value(schedule);
+            saver.save_value(observer);
+            saver.save_value(ledger);
         })
     }
 
@@ -70,6 +76,7 @@ impl Recorder {
             self.event_digests,
             (self.slow_retrievals, self.pending_arrivals),
             (self.pending, self.analysis, self.auditor, self.custody_auditor, self.schedule),
+            (self.observer, self.ledger),
         ) = saved.create_loader(&environment).load_section(section)?;
         let unopened_table = self.unopened_files.as_mut().map(|files| &mut files.nodes);
         if let Some(table) = self.files.as_mut().map(|files| &mut files.nodes).or(unopened_table) {

@@ -193,12 +193,7 @@ impl Storage for LiveEngine<'_> {
                 // The node's vote for the next block follows the sync of the event of its frozen view.
                 self.process.log.wait_for_background_sync()?;
             }
-            let payload = if let Write::Shard(shard) = &write { Some(shard.payload) } else { None };
             self.store.append(write)?;
-            if let Some(payload) = payload {
-                self.process
-                    .log_measurement(self.state.log_time, Measurement::ShardWritten { node: self.process.id, payload });
-            }
         }
         self.process.api.get_counters().flushes.inc_by(1);
         Ok(self.store.get_flusher().flush()?)

@@ -1,6 +1,6 @@
 //! Starts nodes and applies node faults: crashes with their disk modes, pauses, clock offsets and disk faults.
 
-use super::Step;
+use super::{Step, custody::ShardChanges};
 use crate::{damage::DiskDamage, engine::Engine, machine::ColdState};
 use slotsim_recording::Measurement;
 use slotsim_scenario::{DiskMode, NodeAction};
@@ -87,6 +87,7 @@ impl<E: Engine> Step<'_, E> {
             machine.cold.restart_slot = self.model.config.get_slot_at(self.now);
         }
         let stored_state = is_restart.then(|| Box::new(self.engine.load_state(&machine.disk.contents)));
+        stored_state.iter().for_each(|state| self.record_restored_custody(state));
         self.deliver_input(|_| Input::Start(stored_state))
     }
 
@@ -100,9 +101,12 @@ impl<E: Engine> Step<'_, E> {
         let machine = &mut *self.machine;
         machine.incarnation += 1;
         *machine.cold = ColdState::new(machine.cold.clock_skew);
-        self.engine.record_measurement(time, Measurement::NodeDown(machine.id));
+        let (node, mut changes) = (machine.id, ShardChanges::default());
+        self.engine.record_measurement(time, Measurement::NodeDown(node));
         let writes = machine.disk.journal.take_flushing_writes().filter(|_| completes_flushes);
+        let writes = writes.inspect(|write| changes.add_write(node, write));
         self.engine.sync_writes(&mut machine.disk.contents, writes)?;
+        self.record_shard_changes(time, changes);
         self.engine.discard_unsynced_writes()
     }
 

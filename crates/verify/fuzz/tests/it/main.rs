@@ -8,3 +8,4 @@ mod forks;
 mod fuzz;
 mod limits;
 mod open_bugs;
+mod reports;
