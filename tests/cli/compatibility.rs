@@ -14,7 +14,7 @@ use slotsim_results::{RowOutcome, RunDirectory, RunState, SlotRow, Summary, comp
 use crate::cluster::{Workspace, assert_output, assert_run_is_checked, get_text, reserve_cores};
 use crate::hosts::write_launcher;
 
-const VERSIONS: [&str; 6] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"];
+const VERSIONS: [&str; 7] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"];
 
 fn get_fixture_path(version: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(version).join(name)
