@@ -1,11 +1,11 @@
 //! The directory of a new run, which is removed again if the run cannot start.
 
-use std::fs::{self, DirEntry, File};
+use std::fs::{self, DirEntry};
 use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use slotsim_results::{Error, LOCK_FILE, RunDirectory, lock_directory};
+use slotsim_results::{Error, LOCK_FILE, OutputLock, RunDirectory};
 
 use crate::unstarted_run::claim_output_directory;
 
@@ -13,7 +13,7 @@ pub struct NewRun {
     pub directory: RunDirectory,
     /// Whether the directory existed before this command.
     is_preexisting: bool,
-    lock: Option<File>,
+    lock: Option<OutputLock>,
 }
 
 impl NewRun {
@@ -22,7 +22,7 @@ impl NewRun {
         let is_preexisting = output.is_some_and(Path::exists);
         let lock = output.map(claim_output_directory).transpose()?;
         let run = NewRun { directory: create_directory()?, is_preexisting, lock: None };
-        match lock.map_or_else(|| lock_directory(run.directory.get_path()), Ok) {
+        match lock.map_or_else(|| OutputLock::acquire(run.directory.get_path()), Ok) {
             Ok(lock) => Ok(NewRun { lock: Some(lock), ..run }),
             Err(error @ Error::InUse(_)) => Err(error.into()),
             Err(error) => Err(run.discard(error.into())),

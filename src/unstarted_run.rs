@@ -1,14 +1,14 @@
 //! Reuses the directory of a run that ended before it had the files that `resume` needs.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use slotsim_report::REPORT_FILE;
 use slotsim_results::{
-    Error, INITIAL_FILES, LOCK_FILE, MANIFEST_FILE, RunDirectory, RunState, SCENARIO_FILE, SLOTS_CSV_FILE,
-    lock_directory,
+    Error, INITIAL_FILES, LOCK_FILE, MANIFEST_FILE, OutputLock, RunDirectory, RunState, SCENARIO_FILE, SLOTS_CSV_FILE,
+    WORKING_DIRECTORY_NAME,
 };
 
 const BUNDLE_FILE: &str = "bundle.json";
@@ -37,7 +37,7 @@ pub fn refuse_inputs_in_directory(directory: &Path, input_paths: &[PathBuf]) -> 
 }
 
 /// Creates and locks `directory`, and removes the files of an unstarted run. Fails if it holds any other file.
-pub fn claim_output_directory(directory: &Path) -> Result<File> {
+pub fn claim_output_directory(directory: &Path) -> Result<OutputLock> {
     let (is_preexisting, format_path) = (directory.exists(), || directory.display().to_string());
     fs::create_dir_all(directory).with_context(format_path)?;
     let list_paths = || -> Result<_> {
@@ -45,14 +45,12 @@ pub fn claim_output_directory(directory: &Path) -> Result<File> {
         Ok(paths.ok_or_else(|| Error::OutputNotEmpty(directory.into()))?)
     };
     list_paths()?;
-    let lock = lock_directory(directory).inspect_err(|error| {
+    let lock = OutputLock::acquire(directory).inspect_err(|error| {
         if !is_preexisting && !matches!(error, Error::InUse(_)) {
             _ = fs::remove_file(directory.join(LOCK_FILE));
             _ = fs::remove_dir(directory);
         }
     })?;
-    // The lock file distinguishes a run's `scenario.toml` from the user's, so it must be durable first.
-    lock.sync_all().with_context(format_path)?;
     // Another run may have used the directory since the first listing.
     list_paths()?.iter().try_for_each(fs::remove_file).with_context(format_path)?;
     Ok(lock)
@@ -67,7 +65,7 @@ fn list_unstarted_files(directory: &Path) -> io::Result<Option<Vec<PathBuf>>> {
     let lock_path = directory.join(LOCK_FILE);
     let mut paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     let has_lock = paths.contains(&lock_path) && fs::metadata(&lock_path)?.len() == 0;
-    paths.retain(|path| !has_lock || *path != lock_path);
+    paths.retain(|path| !has_lock || (*path != lock_path && !path.ends_with(WORKING_DIRECTORY_NAME)));
     let matches_names = |path: &Path, names: &[&str]| {
         names.iter().any(|name| path.ends_with(name) || path.ends_with(format!("{name}.tmp")))
     };

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use slotsim_results::{RunDirectory, RunState, Summary, lock_directory, verify_input_files};
+use slotsim_results::{OutputLock, RunDirectory, RunState, Summary, verify_input_files};
 use slotsim_virtual::EarlierResults;
 
 use crate::engine::{Engine, drive_virtual, finish_run, is_start_error, print_result};
@@ -30,7 +30,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
 fn resume_directory(arguments: &Arguments) -> Result<ExitCode> {
     let read_timer = arguments.live.start_read_timer(&arguments.directory);
     let directory = RunDirectory::open(&arguments.directory)?;
-    let _lock = lock_directory(directory.get_path())?;
+    let _lock = OutputLock::acquire(directory.get_path())?;
     if directory.read_manifest()?.state == RunState::Complete {
         drop(read_timer);
         eprintln!("The run is already complete.");

@@ -43,8 +43,8 @@ pub fn spawn_writer<'scope>(
     let (path, mut has_warned) = (directory.get_path().join(CHECKPOINT_DIRECTORY), false);
     let directory = directory.clone();
     scope.spawn(move || {
-        let _pinned_directory = pinned_directory;
         for (slot, state, files) in requests {
+            pinned_directory.reopen_working_directory();
             // The recorder reports a replaced directory.
             if directory.verify_identity().is_ok()
                 && let Err(error) = writer.write_checkpoint(slot.0, state, files)

@@ -50,7 +50,11 @@ A run that fails while another directory has its path now always names that caus
 
 `write_that_is_suspended_after_its_verification_changes_no_file` covers the mechanism, and does not compile without the fix. No test suspends each single writer.
 
-**Limits.** A virtual run and the coordinator of several hosts have no working directory, and a descriptor does not tell an emptied directory from its earlier self. If one of them is suspended
+**Sixth fix.** Every command that locks a directory for its results now creates the working directory (`OutputLock`), and removes it at its end. It remains after a kill,
+which is harmless: the next command takes it over. The setup of `run` and `resume` uses a pinned layout. The expected failure below became a case of
+`write_that_is_suspended_after_its_verification_changes_no_file`, and `write_to_an_emptied_directory_fails_before_the_next_run_starts` closes the window in which the directory has no lock file.
+
+**Limits before that fix.** A virtual run and the coordinator of several hosts have no working directory, and a descriptor does not tell an emptied directory from its earlier self. If one of them is suspended
 between a verification and its write, and its directory is emptied and used again, that write reaches the next run.
 `suspended_write_changes_no_file_of_an_emptied_directory_without_a_working_directory` is expected to fail for that. Two remedies were not built. A subdirectory in every run would remain
 after a kill, and a lock on the directory's inode would refuse the next run.

@@ -2,7 +2,7 @@
 
 use crate::{
     build_id::get_build_id,
-    directory_identity::{DirectoryIdentity, LOCK_FILE},
+    directory_identity::{DirectoryIdentity, LOCK_FILE, WORKING_DIRECTORY_NAME},
     error::{Error, Result, WithPath},
     recording_file::RecordingReader,
 };
@@ -271,11 +271,15 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
     slotsim_files::replace_file(path, bytes, slotsim_files::Durability::Synced).with_path(path)
 }
 
-/// Creates `output`, which must be absent or hold at most its lock file, or else `runs/<name>-<number>`.
+/// Creates `output`, which must be absent or hold at most the files of its lock, or else `runs/<name>-<number>`.
 pub fn create_output_directory(output: Option<&Path>, name: &str) -> Result<PathBuf> {
     let Some(path) = output else { return create_numbered_directory(Path::new(DEFAULT_PARENT_DIRECTORY), name) };
     fs::create_dir_all(path).with_path(path)?;
-    if fs::read_dir(path).with_path(path)?.any(|entry| !entry.is_ok_and(|entry| entry.file_name() == LOCK_FILE)) {
+    let has_lock = path.join(LOCK_FILE).exists();
+    let is_of_lock = |entry: fs::DirEntry| {
+        has_lock && [LOCK_FILE, WORKING_DIRECTORY_NAME].iter().any(|name| entry.file_name() == *name)
+    };
+    if fs::read_dir(path).with_path(path)?.any(|entry| !entry.is_ok_and(is_of_lock)) {
         return Err(Error::OutputNotEmpty(path.to_owned()));
     }
     Ok(path.to_owned())

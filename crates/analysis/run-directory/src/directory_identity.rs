@@ -1,8 +1,8 @@
 //! Tells a run's own directory from another one at the same path.
 
 use crate::error::{Error, Result, WithPath};
-pub use slotsim_files::LOCK_FILE;
 use slotsim_files::PinnedDirectory;
+pub use slotsim_files::{LOCK_FILE, WORKING_DIRECTORY_NAME};
 use std::{
     fs::{self, Metadata},
     io,
@@ -41,6 +41,10 @@ impl DirectoryIdentity {
         Ok(DirectoryIdentity { path: path.to_owned(), directory_id, lock_id: OnceLock::new() })
     }
 
+    pub(crate) fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     /// Fails if the path names another directory by now, or has another lock file.
     pub fn verify_path(&self) -> Result<()> {
         let path = &self.path;
@@ -54,7 +58,11 @@ impl DirectoryIdentity {
     pub fn pin_directory(&self) -> Result<PinnedDirectory> {
         let directory = PinnedDirectory::open(&self.path);
         self.verify_path()?;
-        directory.with_path(&self.path)
+        let directory = directory.with_path(&self.path)?;
+        // An emptied directory has no working directory to resolve through, and the next run may start in it.
+        let is_emptied = self.lock_id.get().is_some()
+            && fs::read_dir(directory.get_path()).is_ok_and(|mut entries| entries.next().is_none());
+        if is_emptied { Err(Error::DirectoryReplaced(self.path.clone())) } else { Ok(directory) }
     }
 
     /// Calls `write_files` with the pinned path of the directory. The path in its error becomes the original one.

@@ -20,6 +20,7 @@ mod files;
 mod measurement_files;
 mod node_table;
 mod options;
+mod output_lock;
 mod recheck;
 mod recorder;
 mod recording_file;
@@ -34,11 +35,12 @@ mod traced_node;
 pub use arrival_trace::{ARRIVALS_CSV_FILE, ArrivalItem, TracedArrival, read_traced_arrivals};
 pub use build_id::get_build_id;
 pub use directory::*;
-pub use directory_identity::{DirectoryIdentity, LOCK_FILE};
+pub use directory_identity::{DirectoryIdentity, LOCK_FILE, WORKING_DIRECTORY_NAME};
 pub use error::{Error, Result};
 pub use files::{FINAL_FILES, INITIAL_FILES};
 pub use node_table::NODES_CSV_FILE;
 pub use options::RecorderOptions;
+pub use output_lock::OutputLock;
 pub use recheck::{
     CheckSources, REPLACEMENT_DIRECTORY, check_run,
     input_files::verify_input_files,

@@ -39,6 +39,6 @@ pub fn start_read_timer(directory: &Path, host_timeout: Option<Duration>) -> Exi
 /// Ends this process if the disk of the run directory hangs before the result is dropped.
 pub fn start_disk_probe(layout: &Layout, host_timeout: Duration) -> DiskProbe {
     let timeout = host_timeout + CHECKER_STOP_TIMEOUT - DISK_PROBE_INTERVAL;
-    let timer = start_exit_timer(layout.get_root(), host_timeout);
-    DiskProbe::start(layout.get_root().join("disk-probe"), DISK_PROBE_INTERVAL, timeout, timer)
+    let timer = start_exit_timer(layout.get_absolute_root(), host_timeout);
+    DiskProbe::start(layout.get_absolute_root().join("disk-probe"), DISK_PROBE_INTERVAL, timeout, timer)
 }

@@ -20,6 +20,7 @@ mod migration;
 mod options;
 mod pending_setup;
 mod probed_run;
+mod pinned_layout;
 mod recheck;
 mod recovery;
 mod remote;

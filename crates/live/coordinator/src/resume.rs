@@ -27,6 +27,7 @@ use crate::disk_timeouts::start_disk_probe;
 use crate::migration::{is_recording_unwritten, restore_builder_states};
 use crate::options::{Deployment, DeploymentChanges, Notification, RunOptions, StartError};
 use crate::pending_setup::PendingSetup;
+use crate::pinned_layout::with_pinned_layout;
 use crate::remote::{
     Launch, Launcher, are_hosts_silent, describe_assignment, list_admitted_hosts, list_current_machines, release_hosts,
     relocate_hosts,
@@ -49,7 +50,17 @@ pub fn resume(
     read_timer: ExitTimer,
     options: RunOptions,
 ) -> Result<Summary> {
-    let (layout, started_at) = (Layout::new(directory.get_path())?, Instant::now());
+    with_pinned_layout(directory, |layout| resume_with_layout(directory, layout.clone(), changes, read_timer, options))
+}
+
+fn resume_with_layout(
+    directory: &RunDirectory,
+    layout: Layout,
+    changes: DeploymentChanges,
+    read_timer: ExitTimer,
+    options: RunOptions,
+) -> Result<Summary> {
+    let started_at = Instant::now();
     let has_hosts = layout.get_launcher_path().exists() || layout.get_bundle_path().exists();
     if changes.has_launch_options() && !has_hosts {
         return Err(

@@ -21,6 +21,7 @@ use crate::coordinator::OpenRun;
 use crate::disk_timeouts::start_disk_probe;
 use crate::options::{Deployment, Notification, RunOptions};
 use crate::pending_setup::PendingSetup;
+use crate::pinned_layout::with_pinned_layout;
 use crate::remote::{Launch, Launcher};
 
 /// Fails if the slots from `first_slot` on cannot run on this machine alone, with their data in `directory`.
@@ -100,19 +101,22 @@ impl PreparedRun {
 
     /// Runs to the end, and writes the results into `directory`, which was created with [`ENGINE_NAME`].
     pub fn run(self, directory: &RunDirectory, options: RunOptions) -> Result<Summary> {
+        with_pinned_layout(directory, |layout| self.set_up_and_run(directory, layout, options))
+    }
+
+    fn set_up_and_run(self, directory: &RunDirectory, layout: &Layout, options: RunOptions) -> Result<Summary> {
         let PreparedRun { scenario, deployment, addresses, local, cluster, started_at } = self;
         let (plan, Deployment { launcher, host_directory, first_port, .. }) = (deployment.create_plan(), deployment);
-        let layout = Layout::new(directory.get_path())?;
-        let _disk_probe = start_disk_probe(&layout, plan.host_timeout);
+        let _disk_probe = start_disk_probe(layout, plan.host_timeout);
         let launcher = launcher.map(|method| Launcher::new(method, plan.hosts.clone(), host_directory));
         match &local {
             Some((preflight, _)) => {
-                Plan { is_setup_pending: true, ..plan.clone() }.write(&layout)?;
+                Plan { is_setup_pending: true, ..plan.clone() }.write(layout)?;
                 write_json(&layout.get_root().join(slotsim_preflight::FILE_NAME), preflight, Durability::Unsynced)?
             }
             None => {
-                Launcher::record(launcher.as_ref(), &layout)?;
-                PendingSetup { plan: plan.clone(), first_port }.write_file(&layout)?
+                Launcher::record(launcher.as_ref(), layout)?;
+                PendingSetup { plan: plan.clone(), first_port }.write_file(layout)?
             }
         }
         let (mut genesis, secrets) = create_genesis(&scenario, addresses)?;
@@ -126,23 +130,21 @@ impl PreparedRun {
         )?;
         genesis.calibrated_scenario = Some(scenario.to_toml()).filter(|text| *text != genesis.scenario);
         let own_nodes = iter_nodes(&genesis.config).zip(&secrets).filter(|_| cluster.is_none());
-        // The calibration can take long enough for a user to suspend the run and start another one at its path.
-        directory.verify_identity()?;
-        write_node_files(&layout, &genesis, own_nodes)?;
+        write_node_files(layout, &genesis, own_nodes)?;
         if let Some(cluster) = cluster.clone() {
             let manifest = Some(directory.read_manifest()?);
             let data_files = scenario.get_settings().data_files.iter();
             let data_files = data_files.map(|file| (file.name.into(), hex::encode(&file.bytes))).collect();
             let (plan, genesis) = (plan.clone(), genesis.clone());
-            Bundle { cluster, plan, genesis, secrets, manifest, data_files, tasks: Vec::new() }.write_file(&layout)?;
+            Bundle { cluster, plan, genesis, secrets, manifest, data_files, tasks: Vec::new() }.write_file(layout)?;
             let launcher = launcher.as_ref().map(|launcher| launcher.method.get_command().into());
             (options.on_notification)(Notification::StartingHosts { launcher });
         }
         let faults = scenario.create_shared_fault_schedule();
         let recorder = Recorder::create(directory, create_recorder_options(&scenario, &genesis, faults)?)?;
         if cluster.is_some() {
-            plan.write(&layout)?;
-            PendingSetup::remove_file(&layout)?;
+            plan.write(layout)?;
+            PendingSetup::remove_file(layout)?;
         }
         let (has_running_hosts, declared_lost_hosts) = Default::default();
         let launcher = launcher.map(|launcher| Launch { launcher, assignment: Some(assign_hosts(&plan, &plan.hosts)) });

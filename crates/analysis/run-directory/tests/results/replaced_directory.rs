@@ -76,17 +76,11 @@ fn run_whose_lock_file_alone_is_deleted_completes() {
 }
 
 /// Lets a second run take the path between the verification of the directory and a write, as a suspension there does.
-/// Only a live run on one machine `has_working_directory`.
 #[cfg(target_os = "linux")]
-fn assert_suspended_write_changes_no_file(clear_path: fn(&Path), has_working_directory: bool) {
+fn assert_suspended_write_changes_no_file(clear_path: fn(&Path)) {
     let (_parent, directory) = create_directory();
     let (path, mut expected) = (directory.get_path(), BTreeMap::new());
-    let lock_run = || {
-        if has_working_directory {
-            fs::create_dir_all(path.join("working-directory/probe")).unwrap();
-        }
-        lock_directory(path).unwrap()
-    };
+    let lock_run = || OutputLock::acquire(path).unwrap();
     let _lock = lock_run();
     _ = directory.get_identity().write_pinned(|root| {
         clear_path(path);
@@ -101,18 +95,29 @@ fn assert_suspended_write_changes_no_file(clear_path: fn(&Path), has_working_dir
 #[test]
 #[cfg(target_os = "linux")]
 fn write_that_is_suspended_after_its_verification_changes_no_file() {
-    for clear_path in [delete_directory, rename_directory] {
-        assert_suspended_write_changes_no_file(clear_path, false);
-        assert_suspended_write_changes_no_file(clear_path, true);
+    for clear_path in [delete_directory, rename_directory, empty_directory] {
+        assert_suspended_write_changes_no_file(clear_path);
     }
-    assert_suspended_write_changes_no_file(empty_directory, true);
 }
 
 #[test]
-#[cfg(target_os = "linux")]
-#[should_panic(expected = "the second run was changed")]
-fn suspended_write_changes_no_file_of_an_emptied_directory_without_a_working_directory() {
-    assert_suspended_write_changes_no_file(empty_directory, false);
+fn write_to_an_emptied_directory_fails_before_the_next_run_starts() {
+    let (_parent, directory) = create_directory();
+    let _lock = OutputLock::acquire(directory.get_path()).unwrap();
+    directory.verify_identity().unwrap();
+    empty_directory(directory.get_path());
+    let result = directory.get_identity().write_pinned(|root| replace_file(&root.join(MANIFEST_FILE), b"first"));
+    assert!(matches!(result, Err(Error::DirectoryReplaced(_))) && read_files(directory.get_path()).is_empty());
+}
+
+#[test]
+fn released_lock_leaves_no_working_directory() {
+    let (_parent, directory) = create_directory();
+    let (lock, path) =
+        (OutputLock::acquire(directory.get_path()).unwrap(), directory.get_path().join(WORKING_DIRECTORY_NAME));
+    assert!(path.is_dir());
+    drop(lock);
+    assert!(!path.exists());
 }
 
 #[test]
