@@ -9,7 +9,7 @@ use slotsim_results::{RunDirectory, Summary};
 
 use super::display::drive_live;
 use super::run::{LimitArguments, select_launch_method};
-use crate::engine::register_interrupt;
+use crate::engine::{INCOMPLETE, register_interrupt};
 
 #[derive(Clone, clap::Args)]
 pub struct ResumeArguments {
@@ -60,14 +60,18 @@ impl ResumeArguments {
         loop {
             if self.standby {
                 eprintln!("standing by until the hosts lose their coordinator");
-                let exit_cause = match run.wait_for_takeover(&self.clone().into_changes(), &*register_interrupt()?)? {
-                    StandbyOutcome::CoordinatorLost => None,
-                    StandbyOutcome::HostsExited => Some("No host answers any more"),
-                    StandbyOutcome::RunComplete => Some("The run is complete"),
-                };
-                if let Some(cause) = exit_cause {
-                    eprintln!("{cause}, so there is no run to take over.");
-                    return Ok(ExitCode::SUCCESS);
+                match run.wait_for_takeover(&self.clone().into_changes(), &*register_interrupt()?)? {
+                    StandbyOutcome::CoordinatorLost => {}
+                    StandbyOutcome::HostsExited => {
+                        eprintln!(
+                            "error: no host answers any more, and none has reported that the run is complete; continue it with `slotsim resume`"
+                        );
+                        return Ok(INCOMPLETE.into());
+                    }
+                    StandbyOutcome::RunComplete => {
+                        eprintln!("The run is complete, so there is no run to take over.");
+                        return Ok(ExitCode::SUCCESS);
+                    }
                 }
             }
             match run.create_directory(path).and_then(|()| resume()) {

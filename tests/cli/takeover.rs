@@ -198,3 +198,22 @@ fn standby_waits_for_the_directory_of_a_suspended_coordinator() {
         count_rows(&workspace) > row_count + 5
     });
 }
+
+#[test]
+#[ignore = "two runs of five hosts, and a host timeout"]
+fn standby_exits_with_0_only_if_the_run_is_complete() {
+    for is_completed in [true, false] {
+        let (workspace, (options, _ports)) = (Workspace::new(60, ""), create_host_options());
+        let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
+        workspace.wait_for_saved_slot(0, 1);
+        let standby = workspace.spawn("resume standby --bundle out/bundle.json --standby --host-timeout 10s");
+        workspace.wait_for_saved_slot(0, 30);
+        if is_completed {
+            workspace.assert_run_is_undisturbed(&run.wait_for_output());
+            assert_output(&standby.wait_for_output(), 0, "The run is complete");
+        } else {
+            hosts.into_iter().chain([run]).for_each(kill_process);
+            assert_output(&standby.wait_for_output(), 3, "none has reported that the run is complete");
+        }
+    }
+}

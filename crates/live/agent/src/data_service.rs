@@ -26,6 +26,7 @@ use crate::lease::start_lease_renewal;
 use crate::messages::{EventBatch, EventCursor, HostReport, HostStatus, JoinRequest, JoinResponse, Json, Request};
 use crate::part_transfer::answer_part_request;
 use crate::requests::{call_addresses, request_status};
+use crate::standbys::Standbys;
 use crate::store_survey::answer_survey;
 use crate::tail::{LogTail, is_log_damaged};
 
@@ -51,6 +52,7 @@ pub struct DataService {
     process_id: ProcessId,
     is_launched: bool,
     was_run_complete: bool,
+    pub standbys: Standbys,
     stores: LocalStores,
     parts: Arc<PartStore>,
     /// Set once the host has passed its preflight.
@@ -91,6 +93,7 @@ impl DataService {
     ) -> Result<Arc<DataService>> {
         let service = Arc::new(DataService {
             was_run_complete: layout.is_run_complete(config, host_index).unwrap_or_default(),
+            standbys: Standbys::default(),
             stores: LocalStores::open(config, |_| layout),
             cluster: cluster.clone(),
             layout: layout.clone(),
@@ -195,6 +198,11 @@ impl DataService {
             }
             Request::Events { coordinator_id, from, checker_limit, generation_number } => {
                 Ok(borsh::to_vec(&self.serve_events(coordinator_id, from, checker_limit, generation_number)?)?)
+            }
+            Request::StandbyPoll { standby_id, has_seen_completion } => {
+                self.standbys.record_request(standby_id, has_seen_completion);
+                let plan = self.plan.lock();
+                Ok(borsh::to_vec(&(plan.is_complete && plan.is_admitted()))?)
             }
             Request::Release => {
                 self.plan.lock().release_hosts();
@@ -394,6 +402,7 @@ mod tests {
         let (layout, config) = (Layout::new(root.path()).unwrap(), Arc::new(create_unkeyed_config(&scenario)));
         DataService {
             was_run_complete: false,
+            standbys: Standbys::default(),
             stores: LocalStores::open(&config, |_| &layout),
             cluster: ClusterSettings::new(
                 slotsim_channel::ServiceKey::generate().unwrap(),

@@ -16,5 +16,6 @@ pub mod messages;
 pub mod part_transfer;
 pub mod probe;
 pub mod requests;
+mod standbys;
 pub mod store_survey;
 pub mod tail;

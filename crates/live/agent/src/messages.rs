@@ -61,6 +61,12 @@ pub enum Request {
         host_index: usize,
         cause: String,
     },
+    /// Returns whether the host knows that a coordinator has written the complete results. Such a host exits only after each
+    /// standby has sent `has_seen_completion`.
+    StandbyPoll {
+        standby_id: ProcessId,
+        has_seen_completion: bool,
+    },
     /// Makes a host stop its nodes and exit. Returns `()`.
     Release,
     /// Returns a `Vec<PayloadId>` of the certified snapshots of `validators`.

@@ -3,5 +3,5 @@
 /// A magic number, then the protocol version.
 pub type Greeting = [u8; 8];
 
-pub const REQUEST_GREETING: Greeting = *b"slothst\x07";
+pub const REQUEST_GREETING: Greeting = *b"slothst\x08";
 pub const MESH_GREETING: Greeting = *b"slotmsh\x03";

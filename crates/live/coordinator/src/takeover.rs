@@ -39,6 +39,7 @@ const INTRODUCTION_INTERVAL: Duration = Duration::from_secs(1);
 /// Why a standby has stopped waiting.
 pub enum StandbyOutcome {
     CoordinatorLost,
+    /// No host answers, and none has reported that the run is complete.
     HostsExited,
     RunComplete,
 }

@@ -330,12 +330,13 @@ fn run_host(
             }
         }
     });
-    let mut is_abandoned = create_linger_timer(service, linger_time);
+    let mut is_abandoned = create_linger_timer(service.clone(), linger_time);
     host.run_agent(supervisor, Some(report), |plan| !plan.is_released && !is_abandoned())?;
     let plan = shared_plan.lock().clone();
     if plan.is_complete && plan.is_admitted() {
         host_layout.record_completion(config, host_index)?;
         remove_checkpoints(host_layout, config, host_index, &plan.list_host_nodes(config, host_index));
+        service.standbys.wait_for_confirmations();
     }
     Ok(())
 }

@@ -153,6 +153,14 @@ impl StandbySurvey {
 /// may have moved them. Returns false if a host knows that the run is complete.
 pub fn introduce_standby(cluster: &ClusterSettings, plan: &mut Plan, survey: &mut StandbySurvey) -> bool {
     let StandbySurvey { has_host_answered, waiting_processes, generation_number } = survey;
+    let poll_hosts = |has_seen_completion| {
+        let request = Request::StandbyPoll { standby_id: plan.coordinator_id, has_seen_completion };
+        call_hosts(cluster, |mut client| client.send_request(&request).unwrap_or(false)).contains(&true)
+    };
+    if poll_hosts(false) {
+        poll_hosts(true);
+        return false;
+    }
     let introduce_to_host = |mut client| {
         let status = request_status(&mut client).ok()?;
         has_host_answered.store(true, Ordering::Relaxed);
@@ -415,10 +423,8 @@ mod tests {
         assert!(error.to_string().contains("the hosts [0] run"), "{error}");
     }
 
-    /// See `journal/bugs/failover/standby-without-hosts-exits-with-0.md`.
     #[test]
-    #[should_panic(expected = "the standby has reported no error")]
-    fn standby_fails_if_all_hosts_of_an_unfinished_run_have_failed() {
-        run_standby(2).err().expect("the standby has reported no error");
+    fn standby_finds_no_completion_if_all_hosts_of_an_unfinished_run_have_failed() {
+        assert!(matches!(run_standby(2).unwrap(), StandbyOutcome::HostsExited));
     }
 }
