@@ -79,7 +79,10 @@ fn assert_only_retrievals_are_missing(workspace: &Workspace, output: &Output) ->
     assert_eq!(availability.status, PromiseStatus::Incomplete, "{summary}");
     let message = &availability.first_missing_data.as_ref().unwrap().message;
     // A signal during a request leaves that one without an answer.
-    assert!(message.starts_with("no payload was retrieved") || message.ends_with("answered a retrieval"), "{summary}");
+    assert!(
+        message.starts_with("the sample retrievals have gaps") || message.ends_with("answered a retrieval"),
+        "{summary}"
+    );
     assert_output(output, 3, message);
     assert_eq!(summary.promises.iter().filter(|(_, it)| it.status != PromiseStatus::Holds).count(), 1, "{summary}");
     let rows = workspace.open_run().read_rows().unwrap();

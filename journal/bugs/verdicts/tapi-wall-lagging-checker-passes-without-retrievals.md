@@ -16,4 +16,7 @@ and otherwise at 16. The recording already had these facts, so one rule covers a
 **Changed tests.** The two `checker_that_lags_` tests in `tests/cli/retention.rs` required availability to hold without a retrieval, which was the bug. The one that lags until the nodes have stopped now requires
 this finding or an unanswered retrieval, and no other. It has 40 slots, so that an early retrieval does not change that. The one that races with that stop requires either that, or all promises and a retrieval. Its assertion about the audits is unchanged.
 
-**Cost.** Such runs exit with 3. A gap that a successful retrieval follows is no finding, and neither is a last one of fewer than 16 payloads.
+**Second fix.** The first one forgot a gap at the next successful retrieval, and omitted a last one of fewer than 16 payloads. The checker now sums all gaps, reports the sum as
+`unsampled_payloads`, and applies the limit of 16 to it. The test's case of a late success expected `holds`, and now expects `incomplete`.
+
+**Cost.** Such runs exit with 3.

@@ -17,7 +17,7 @@ pub(crate) const MAX_RETRIEVAL_SLOTS: u64 = 16;
 const MAX_REFUSAL_COUNT: u64 = 16;
 /// It is also incomplete if this many payloads were saved beside a live run's client, and none was returned to it.
 const MAX_UNRETURNED_PAYLOAD_COUNT: u64 = 64;
-/// On the wall clock it is incomplete if the client was absent for this many payloads after the last returned one. If none
+/// On the wall clock it is incomplete if the client was absent for this many payloads in all. If none
 /// was returned, one suffices.
 const MAX_UNSAMPLED_PAYLOAD_COUNT: u64 = 16;
 
@@ -51,8 +51,9 @@ pub(super) struct Retrievals {
     is_client_absent: bool,
     /// The payloads that were saved while the client could request them.
     requestable_payload_count: u64,
-    /// The payloads of the scenario's slots that were checked without the client, since the last returned one.
+    /// The payloads of the scenario's slots that were checked without the client, and the first of those slots.
     unsampled_payload_count: u64,
+    first_unsampled_slot: Option<Slot>,
 }
 
 impl Retrievals {
@@ -93,7 +94,7 @@ impl Retrievals {
             }
         }
         if self.answer_slot == Some(batch.slot) {
-            (self.refusal_count, self.connection_failure_count, self.unsampled_payload_count) = (0, 0, 0);
+            (self.refusal_count, self.connection_failure_count) = (0, 0);
         }
     }
 
@@ -105,7 +106,10 @@ impl Retrievals {
 
     /// Counts the saved payload of `slot`. It is not requestable if the retention is so short that it can expire during a request.
     pub fn count_saved_payload(&mut self, run: &RunHistory, slot: Slot) {
-        self.unsampled_payload_count += u64::from(self.is_client_absent && slot <= Slot(run.slot_count));
+        if self.is_client_absent && slot <= Slot(run.slot_count) {
+            self.unsampled_payload_count += 1;
+            self.first_unsampled_slot.get_or_insert(slot);
+        }
         let can_expire = run.config.custody_retention_slots.is_some_and(|count| count < MAX_RETRIEVAL_SLOTS);
         self.requestable_payload_count += u64::from(!can_expire && !self.is_client_absent);
     }
@@ -134,13 +138,15 @@ impl Retrievals {
 
     /// The wall clock neither waits for the check nor has seeded retrievals, so a late check leaves payloads without a sample.
     pub fn check_unsampled_payloads(&self, verdict: &mut PromiseResult) {
+        let Some(first_slot) = self.first_unsampled_slot else { return };
         let count = self.unsampled_payload_count;
+        verdict.add_examined("unsampled_payloads", count);
         if count >= self.answer_slot.map_or(1, |_| MAX_UNSAMPLED_PAYLOAD_COUNT) {
             let message = format!(
-                "no payload was retrieved from this slot on: the coordinator was stopped or too far behind the nodes \
+                "the sample retrievals have gaps from this slot on: the coordinator was stopped or too far behind the nodes \
                  to sample {count} payloads"
             );
-            verdict.add_missing_data(self.answer_slot.unwrap_or_default() + 1, message);
+            verdict.add_missing_data(first_slot, message);
         }
     }
 

@@ -252,7 +252,7 @@ fn check_that_lags_until_the_end_leaves_availability_incomplete_on_the_wall_cloc
         ("wall", None, 38, Incomplete),
         ("wall", Some(5), 10, Incomplete),
         ("wall", Some(5), 35, Holds),
-        ("wall", Some(38), 1, Holds),
+        ("wall", Some(38), 1, Incomplete),
         ("paced", None, 1, Holds),
     ] {
         let mut run = Run::with_scenario(10, &"p".repeat(40), "", |_, _| {});
@@ -267,6 +267,7 @@ fn check_that_lags_until_the_end_leaves_availability_incomplete_on_the_wall_cloc
         let report = EngineReport { is_complete: true, clock: Some(clock.into()), ..Default::default() };
         let promise = recorder.finish_with_rows([], &mut run.disks, report).unwrap().0.promises.availability;
         assert_eq!(promise.status, expected, "{clock}, {answer_slot:?}, {first_late_slot}: {promise:?}");
+        assert_eq!(promise.examined.contains_key("unsampled_payloads"), clock == "wall", "{promise:?}");
     }
 }
 
