@@ -1,6 +1,6 @@
 # On the wall clock, clients' downloads can make a run report a violation
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An independent test of the clients, by a model. Version 0.6.0 has the bug too.
 
@@ -20,4 +20,19 @@ although no node is down. Without the clients, availability holds. It did not ap
 The remaining failures were not traced. The run's client has its own timeout, only 1 s above the node's, which a lost packet can use up. Fewer concurrent retrievals were not tried, because
 [such limits failed other downloads](../preflight/restricted-node-times-out-downloads.md).
 
-**Test.** `timeout_is_an_overload_only_if_enough_validators_are_sending_their_shards` is an expected failure. It passed with the second attempt, so it covers only the node's part.
+**Fix.** The stated cause was wrong in one respect: the retrievals did not share the link equally. The scheduler gives each validator's window to the oldest retrieval, so a later one
+had often sent no request when its timeout passed. It was queued, but had the state `Started`. Two changes follow.
+
+1. A retrieval starts once it has asked every source, or enough validators that have not failed it. Until then the queue's timeout and the queue's metric apply, and the checker is unchanged.
+2. A request was aborted after 2 s even while its body arrived, and then sent again, which wasted the link that was the bottleneck. Its timeout now applies to silence,
+   and a validator whose slow response is still arriving gets no further request.
+
+The two were measured only together: four hosts in network namespaces with downlinks of 100 Mbit/s, 12 validators, 28 clients on each, one run each on a busy machine.
+
+| Build | Downloads | `payload_timeout` | Availability |
+|---|---|---|---|
+| 0.7.0 | 2,473 | 326 | Violated twice |
+| With the fix | 2,787 | 0 | Holds, with 13 of 13 sample retrievals |
+
+**Tests.** `download_that_waits_for_a_slow_response_to_another_is_overloaded` and `response_that_advances_is_not_aborted_at_the_timeout_of_its_request` failed without the fix.
+They replace the expected failure `timeout_is_an_overload_only_if_enough_validators_are_sending_their_shards`, which specified the second attempt: it excused a validator that sent a head and no body.

@@ -21,8 +21,9 @@ const CACHED_BUFFERS: usize = 2;
 
 #[derive(Clone)]
 pub(crate) enum RetrievalState {
+    /// It waits behind other retrievals, for a permit or for room in the windows of the validators.
     Queued,
-    /// Validators are being asked for their shards.
+    /// Enough validators were asked for their shards.
     Started,
     Ended(ApiResult<Arc<Buffer>>),
 }
@@ -40,6 +41,8 @@ pub(crate) struct ShardJob {
     /// Whether a shard counts only if it matches the commitment of `payload`.
     pub verifies_shards: bool,
     pub result: oneshot::Sender<CollectionResult>,
+    /// The fetcher sets it to [`RetrievalState::Started`].
+    pub state: watch::Sender<RetrievalState>,
 }
 
 pub(crate) struct PayloadCache {

@@ -37,12 +37,11 @@ async fn retrieve_payload(
         return Ok(buffers.insert_buffer(backend.get_payload_bytes(&payload), copy_permit));
     }
     let _permit = buffers.acquire_permit().await;
-    state.send_replace(RetrievalState::Started);
     shared.counters.payload_retrievals.inc();
     // A rebuild verifies the whole payload against its commitment on another thread. The API's thread, which limits the
     // rate of downloads, verifies single shards only to find a wrong one (journal/decisions/downloads.md).
     for verifies_shards in [false, true] {
-        let shards = collect_shards(shared, id, verifies_shards).await?;
+        let shards = collect_shards(shared, id, verifies_shards, state.clone()).await?;
         let (rebuild_permit, backend) = (buffers.acquire_rebuild_permit().await, backend.clone());
         let rebuild = tokio::task::spawn_blocking(move || {
             let encoded = backend.rebuild_payload(id, &shards)?;
@@ -58,9 +57,14 @@ async fn retrieve_payload(
     Err(create_unavailable_error(id, "its shards do not encode it"))
 }
 
-async fn collect_shards(shared: &Shared, id: PayloadId, verifies_shards: bool) -> ApiResult<Vec<Fragment>> {
+async fn collect_shards(
+    shared: &Shared,
+    id: PayloadId,
+    verifies_shards: bool,
+    state: watch::Sender<RetrievalState>,
+) -> ApiResult<Vec<Fragment>> {
     let ((result, receiver), timeout) = (oneshot::channel(), shared.get_payload_timeout());
-    shared.payloads.submit_job(ShardJob { payload: id, timeout, verifies_shards, result });
+    shared.payloads.submit_job(ShardJob { payload: id, timeout, verifies_shards, result, state });
     match receiver.await {
         Ok(CollectionResult::Complete(shards)) => Ok(shards),
         Ok(CollectionResult::Unavailable) => Err(create_unavailable_error(id, "too few validators hold a shard")),

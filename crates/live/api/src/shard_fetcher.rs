@@ -3,11 +3,12 @@
 use crate::{
     descriptors::get_descriptor_shares,
     handle::Shared,
-    payload_cache::ShardJob,
+    payload_cache::{RetrievalState, ShardJob},
     request_queue::{RequestBatch, RequestQueue},
     response_times::ResponseTimes,
     shard_service::fetch_shards,
 };
+use parking_lot::Mutex;
 use slotsim_core::{RequestPolicy, ShardRequest, ShardResponse, ShardScheduler};
 use slotsim_spec::draws::iter_shard_holders;
 use slotsim_types::{Bitmap, MILLISECOND, Nanos, NodeId, PayloadId, ProtocolTime, SECOND};
@@ -20,7 +21,7 @@ use std::{
 use tokio::{
     sync::mpsc,
     task::{self, AbortHandle, JoinSet},
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep_until},
 };
 
 /// The connections to validators.
@@ -49,6 +50,16 @@ struct RunningJob {
     blocked_since: Option<(Instant, ProtocolTime)>,
     /// The requests that have ended without a shard and were not sent again, each with the time of that end.
     failed_requests: BTreeMap<NodeId, (ShardRequest, Instant)>,
+    /// The validators that it has asked.
+    asked_validators: Bitmap,
+}
+
+struct Connection {
+    batch: RequestBatch,
+    handle: AbortHandle,
+    opened_at: Instant,
+    /// The time of the latest part of the response, or else `opened_at`.
+    received_at: Arc<Mutex<Instant>>,
 }
 
 struct ShardFetcher {
@@ -57,7 +68,7 @@ struct ShardFetcher {
     jobs: HashMap<PayloadId, RunningJob>,
     queue: RequestQueue,
     tasks: JoinSet<Vec<ShardResponse>>,
-    connections: HashMap<task::Id, (RequestBatch, AbortHandle, Instant)>,
+    connections: HashMap<task::Id, Connection>,
     response_times: ResponseTimes,
     max_connection_count: usize,
     /// The validators that the current faults leave up and reachable.
@@ -93,7 +104,7 @@ pub(crate) async fn run_shard_fetcher(shared: Arc<Shared>, mut jobs: mpsc::Unbou
                    Some(result) = fetcher.tasks.join_next_with_id() => {
                        // The scheduler has its own timeouts, and knows which requests were aborted.
                        let (id, responses) = result.unwrap_or_else(|error| (error.id(), Vec::new()));
-                       let (batch, _, opened_at) = fetcher.connections.remove(&id).expect("each task has a connection");
+                       let Connection { batch, opened_at, .. } = fetcher.connections.remove(&id).expect("each task has a connection");
                        fetcher.response_times.record_connection(batch.validator, opened_at.elapsed(), !responses.is_empty());
                        for (payload, response) in batch.payloads.into_iter().zip(responses) {
                            let request = ShardRequest { validator: batch.validator, payload, timeout: batch.timeout };
@@ -121,7 +132,15 @@ impl ShardFetcher {
         // All jobs ask the same validators first, so that their requests share connections.
         let validators = self.response_times.sort_validators(iter_shard_holders(config, node, 0));
         self.scheduler.start_collection(payload, validators.into_iter(), POLICY);
-        self.jobs.insert(payload, RunningJob { job, blocked_since: None, failed_requests: BTreeMap::new() });
+        self.jobs.insert(
+            payload,
+            RunningJob {
+                job,
+                blocked_since: None,
+                failed_requests: BTreeMap::new(),
+                asked_validators: Bitmap::default(),
+            },
+        );
     }
 
     /// Restarts every job in a new generation, so that the backoff from lost processes delays no request to the new ones.
@@ -136,7 +155,7 @@ impl ShardFetcher {
 
     fn remove_job(&mut self, payload: &PayloadId) -> Option<ShardJob> {
         let RunningJob { job, .. } = self.jobs.remove(payload)?;
-        for (batch, handle, _) in self.connections.values() {
+        for Connection { batch, handle, .. } in self.connections.values() {
             if !batch.payloads.iter().any(|payload| self.jobs.contains_key(payload)) {
                 handle.abort();
             }
@@ -157,7 +176,7 @@ impl ShardFetcher {
         self.refreshed_at = now;
         let is_blocked = !options.config.can_rebuild(&self.sources);
         let mut ended_payloads = Vec::new();
-        for RunningJob { job, blocked_since, failed_requests } in self.jobs.values_mut() {
+        for RunningJob { job, blocked_since, failed_requests, .. } in self.jobs.values_mut() {
             let due_requests = failed_requests.extract_if(.., |_, (_, failed_at)| now - *failed_at >= MAX_RETRY_DELAY);
             due_requests.for_each(|(_, (request, _))| self.queue.push_request(request));
             *blocked_since = is_blocked.then(|| blocked_since.unwrap_or((now, run_time)));
@@ -194,9 +213,39 @@ impl ShardFetcher {
         }
     }
 
+    /// A job is queued until it has asked every source, or enough validators that have not failed it. Only then can a timeout
+    /// show that validators are missing, and not that earlier jobs fill the link.
+    fn mark_started_jobs(&self) {
+        for RunningJob { job, asked_validators, failed_requests, .. } in self.jobs.values() {
+            job.state.send_if_modified(|state| {
+                let is_starting = matches!(state, RetrievalState::Queued)
+                    && (self.sources.subtract(asked_validators).is_empty()
+                        || self
+                            .shared
+                            .options
+                            .config
+                            .can_rebuild(&asked_validators.subtract(&failed_requests.keys().copied().collect())));
+                if is_starting {
+                    *state = RetrievalState::Started;
+                }
+                is_starting
+            });
+        }
+    }
+
     fn send_requests(&mut self) {
         let (config, now) = (&self.shared.options.config, self.started_at.elapsed().as_nanos() as Nanos);
-        let requests = self.scheduler.poll_requests(config, now, |validator, _| self.sources.contains(validator));
+        // The scheduler frees the window of a request at its timeout, although a slow link may still carry the response.
+        let is_overdue = |it: &&Connection| it.opened_at.elapsed().as_nanos() as Nanos >= it.batch.timeout / 2;
+        let busy_validators = Bitmap::from_iter(
+            self.connections
+                .values()
+                .filter(is_overdue)
+                .filter(|it| *it.received_at.lock() > it.opened_at)
+                .map(|it| it.batch.validator),
+        );
+        let is_allowed = |validator, _: &_| self.sources.contains(validator) && !busy_validators.contains(validator);
+        let requests = self.scheduler.poll_requests(config, now, is_allowed);
         requests.into_iter().for_each(|request| self.queue.push_request(request));
         while self.connections.len() < self.max_connection_count
             && let Some(batch) = self.queue.pop_batch(config, |request| {
@@ -207,16 +256,22 @@ impl ShardFetcher {
             let (shared, address) = (self.shared.clone(), self.addresses[batch.validator.as_usize()]);
             let RequestBatch { validator, payloads, timeout: duration } = batch.clone();
             for payload in &payloads {
-                self.jobs.get_mut(payload).and_then(|running| running.failed_requests.remove(&validator));
+                if let Some(running) = self.jobs.get_mut(payload) {
+                    running.failed_requests.remove(&validator);
+                    running.asked_validators.insert(validator);
+                }
             }
-            let handle = self.tasks.spawn(async move {
-                let responses = fetch_shards(&shared, validator, address, &payloads);
-                timeout(Duration::from_nanos(duration as u64), responses).await.unwrap_or_default()
+            let (opened_at, timeout) = (Instant::now(), Duration::from_nanos(duration as u64));
+            let received_at = Arc::new(Mutex::new(opened_at));
+            let handle = self.tasks.spawn({
+                let received_at = received_at.clone();
+                async move { fetch_shards(&shared, validator, address, &payloads, timeout, &received_at).await }
             });
-            self.connections.insert(handle.id(), (batch, handle, Instant::now()));
+            self.connections.insert(handle.id(), Connection { batch, handle, opened_at, received_at });
         }
+        self.mark_started_jobs();
         // The scheduler repeats an aborted request after its timeout.
-        let connections = self.connections.values().map(|(_, handle, opened_at)| (opened_at.elapsed(), handle));
+        let connections = self.connections.values().map(|it| (it.received_at.lock().elapsed(), &it.handle));
         let evictions = self.response_times.select_evictions(connections.collect(), self.queue.get_validator_count());
         evictions.into_iter().for_each(AbortHandle::abort);
     }

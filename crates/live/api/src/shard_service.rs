@@ -8,12 +8,17 @@ use axum::{
     http::{Request, StatusCode},
     response::{IntoResponse, Response},
 };
+use futures_util::StreamExt;
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use slotsim_core::ShardResponse;
 use slotsim_types::{Config, Digest, Fragment, NodeId, PayloadId};
 use socket2::SockRef;
-use std::{net::SocketAddr, time::Duration};
-use tokio::net::TcpStream;
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, sleep_until},
+};
 
 /// The hexadecimal Borsh encoding of a [`ShardNames`] follows it. The body of the response has a [`ShardAnswer`] for each payload.
 pub(crate) const PATH_PREFIX: &str = "/internal/shards/";
@@ -82,19 +87,31 @@ fn read_own_shard(shared: &Shared, payload: PayloadId) -> ShardAnswer {
 }
 
 /// Gets the shards of `validator`, whose API is at `address`. Returns a response for each of `payloads`, and does not
-/// verify the contents of a shard.
+/// verify the contents of a shard. Each part of the body updates `received_at`, and `timeout` after that it returns no response.
 pub(crate) async fn fetch_shards(
     shared: &Shared,
     validator: NodeId,
     address: SocketAddr,
     payloads: &[PayloadId],
+    timeout: Duration,
+    received_at: &Arc<Mutex<Instant>>,
 ) -> Vec<ShardResponse> {
     let ApiOptions { config, node, .. } = &shared.options;
     let answers = if validator == *node {
         read_own_shards(shared, payloads)
     } else {
         let max_bytes = sum_shard_lengths(config, validator, payloads) + payloads.len() * MAX_OVERHEAD_BYTES;
-        send_request(address, (config.chain_id, validator, payloads.into()), max_bytes).await.unwrap_or_default()
+        let wait_for_silence = async {
+            while let deadline = { *received_at.lock() + timeout }
+                && Instant::now() < deadline
+            {
+                sleep_until(deadline).await;
+            }
+        };
+        tokio::select! {
+            answers = send_request(address, (config.chain_id, validator, payloads.into()), max_bytes, received_at) => answers.unwrap_or_default(),
+            () = wait_for_silence => return Vec::new(),
+        }
     };
     let mut answers = answers.into_iter();
     let convert_answer = |&payload| match answers.next().flatten() {
@@ -105,7 +122,12 @@ pub(crate) async fn fetch_shards(
     payloads.iter().map(convert_answer).collect()
 }
 
-async fn send_request(address: SocketAddr, names: ShardNames, max_bytes: usize) -> Option<Vec<ShardAnswer>> {
+async fn send_request(
+    address: SocketAddr,
+    names: ShardNames,
+    max_bytes: usize,
+    received_at: &Arc<Mutex<Instant>>,
+) -> Option<Vec<ShardAnswer>> {
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.ok()?.ok()?;
     // A reset leaves no socket in TIME_WAIT, of which downloads would create thousands a second.
     SockRef::from(&stream).set_linger(Some(Duration::ZERO)).ok()?;
@@ -114,6 +136,8 @@ async fn send_request(address: SocketAddr, names: ShardNames, max_bytes: usize) 
     let exchange = async {
         let response = sender.send_request(request.body(Body::empty()).ok()?).await.ok()?;
         let body = response.status().is_success().then(|| Body::new(response.into_body()))?;
+        let received_at = received_at.clone();
+        let body = Body::from_stream(body.into_data_stream().inspect(move |_| *received_at.lock() = Instant::now()));
         borsh::from_slice(&to_bytes(body, max_bytes).await.ok()?).ok()
     };
     // The end of the connection ends the exchange too, which may still have a response to read.

@@ -727,31 +727,49 @@ fn request_that_fails_after_its_hedge_timeout_is_repeated_before_its_backoff_end
     node.assert_download(node.request_payload(&node.payload), &node.payload);
 }
 
-/// See journal/bugs/verdicts/t4clients-downloads-cause-availability-violation.md.
-#[test]
-#[should_panic(expected = "a slow link counts as missing validators")]
-fn timeout_is_an_overload_only_if_enough_validators_are_sending_their_shards() {
-    let (node, time, _) = start_node_with_generation();
+/// Returns a node whose W is 2, and which can reach only validators 0 and 1.
+fn start_node_with_two_sources() -> (TestNode, Arc<AtomicI64>) {
+    let time = Arc::new(AtomicI64::new(0));
+    let run_time = time.clone();
+    let node = TestNode::start_with(BUILDER, move |options| {
+        options.get_time = Box::new(move || ProtocolTime::from_nanos(run_time.load(Ordering::Relaxed)));
+        options.list_shard_sources = Box::new(|_| (0..2).map(NodeId).collect());
+    });
     node.publish_status(true, 30);
-    // W is 2. Validator 0 sends every shard. Validator 1 denies the first one, and begins to send any other.
-    let clients = [0, 1, 2].map(|index| {
-        let (payload, (sender, requests)) = (&node.large_payloads[index], mpsc::channel());
+    (node, time)
+}
+
+#[test]
+#[ignore = "waits for timeouts in real time"]
+fn download_that_waits_for_a_slow_response_to_another_is_overloaded() {
+    let (node, time) = start_node_with_two_sources();
+    // One shard fills a validator's window. Validator 1 sends the first one for longer than the downloads' timeout.
+    let clients = [0, 1].map(|index| {
+        let payload = &node.large_payloads[index];
         let encoded = node.backend.encode_payload(payload).unwrap();
-        node.validators.set_responses(payload.id, move |validator| match (validator.0, index) {
-            (0, _) => MockResponse::Shard(encoded.get_shard(validator)),
-            (1, 0) => (sender.send(()), MockResponse::Denial).1,
-            (1, _) => MockResponse::HeadOnly,
-            _ => MockResponse::Disconnect,
+        node.validators.set_responses(payload.id, move |validator| match validator.0 {
+            0 => MockResponse::Shard(encoded.get_shard(validator)),
+            _ => MockResponse::SlowShard(encoded.get_shard(validator), Duration::from_secs(14)),
         });
-        let client = node.start_retrieval(payload);
-        if index == 0 {
-            requests.recv_timeout(TIMEOUT).unwrap();
-        }
-        client
+        node.start_retrieval(payload)
     });
     time.store(10 * SECOND, Ordering::Relaxed);
     let errors = clients.map(|client| read_json(client).1["error"].take());
-    assert_eq!(errors, ["payload_timeout", "overloaded", "overloaded"], "a slow link counts as missing validators");
+    assert_eq!(errors, ["payload_timeout", "overloaded"]);
+}
+
+#[test]
+#[ignore = "waits for timeouts in real time"]
+fn response_that_advances_is_not_aborted_at_the_timeout_of_its_request() {
+    let (node, _) = start_node_with_two_sources();
+    let (encoded, request_count) = (node.backend.encode_payload(&node.payload).unwrap(), Arc::new(AtomicU64::new(0)));
+    let counter = request_count.clone();
+    node.validators.set_responses(node.payload.id, move |validator| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        MockResponse::SlowShard(encoded.get_shard(validator), Duration::from_secs(5))
+    });
+    node.assert_download(node.request_payload(&node.payload), &node.payload);
+    assert_eq!(request_count.load(Ordering::Relaxed), 2);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use parking_lot::{Condvar, Mutex};
 use slotsim_types::{Digest, Fragment, NodeId, PayloadId};
 use std::{
     collections::{HashMap, HashSet},
-    io::{BufRead, BufReader, Read, Write},
+    io::{BufRead, BufReader, Write},
     net::{SocketAddr, TcpListener, TcpStream},
     sync::Arc,
     thread,
@@ -17,8 +17,8 @@ pub enum MockResponse {
     Shard(Fragment),
     Denial,
     Disconnect,
-    /// The head of a response whose body never arrives.
-    HeadOnly,
+    /// A shard whose bytes arrive at a constant rate over this duration.
+    SlowShard(Fragment, Duration),
 }
 
 #[derive(Default)]
@@ -68,16 +68,15 @@ fn answer_request((state, changed): &(Mutex<MockState>, Condvar), mut stream: Tc
     state.requested_payloads.extend(&payloads);
     changed.notify_all();
     changed.wait_while_for(&mut state, |state| !payloads.iter().any(|it| state.responses.contains_key(it)), TIMEOUT);
-    let mut answers = Vec::new();
+    let (mut answers, mut duration) = (Vec::new(), Duration::ZERO);
     for payload in &payloads {
         answers.push(match state.responses.get(payload).map(|create_response| create_response(validator)) {
             Some(MockResponse::Shard(shard)) => Some(Some(shard)),
             Some(MockResponse::Denial) => Some(None),
             Some(MockResponse::Disconnect) => return None,
-            Some(MockResponse::HeadOnly) => {
-                drop(state);
-                write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n").ok()?;
-                return stream.read(&mut [0]).ok().map(drop);
+            Some(MockResponse::SlowShard(shard, shard_duration)) => {
+                duration += shard_duration;
+                Some(Some(shard))
             }
             None => None,
         });
@@ -85,5 +84,11 @@ fn answer_request((state, changed): &(Mutex<MockState>, Condvar), mut stream: Tc
     drop(state);
     let body = borsh::to_vec(&answers).unwrap();
     write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len()).ok()?;
-    stream.write_all(&body).ok()
+    let parts = body.chunks(if duration.is_zero() { body.len() } else { body.len().div_ceil(100) });
+    let interval = duration / parts.len() as u32;
+    for part in parts {
+        thread::sleep(interval);
+        stream.write_all(part).ok()?;
+    }
+    Some(())
 }
