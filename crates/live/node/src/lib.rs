@@ -43,8 +43,8 @@ pub use launch::{
 };
 pub use ports::{NodeAddress, PortReservation, wait_for_ports};
 pub use recovery::{
-    NodePart, Replay, ReplayOutcome, export_running_nodes, export_stopped_node, finish_replay, hash_running_nodes,
-    load_states, read_replayed_histories, save_running_nodes, save_stopped_node, start_replay,
+    LoadedNode, NodePart, Replay, ReplayOutcome, export_running_nodes, export_stopped_node, finish_replay,
+    hash_running_nodes, load_states, read_replayed_histories, save_running_nodes, save_stopped_node, start_replay,
 };
 pub use slotsim_api::{GenerationStart, MAX_POOLED_TRANSFERS};
 pub use startup::{BUFFERED_PAYLOAD_COUNT, run_forked_node, run_node};

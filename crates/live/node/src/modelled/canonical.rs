@@ -56,7 +56,8 @@ impl<'a> ModelDriver<'a> {
             }
         }
         let packets = engine.connection.encode_packets(messages.into_iter());
-        let response = LoadedNode { outcome: ReplayOutcome::new(&machine), packets };
+        let response =
+            LoadedNode { outcome: ReplayOutcome::new(&machine), busy_time: machine.get_busy_time(), packets };
         let mut driver = ModelDriver::new(DriverState::new(&config, machine, start_time), engine);
         driver.has_unpublished_state = true;
         // The agent applies a crash at the start time without a grant, so the node handles it now.

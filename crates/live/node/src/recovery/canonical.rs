@@ -1,7 +1,6 @@
 //! The agent's side of the requests that load and export canonical states.
 
 use super::client::{OpenRequest, fetch_saved_states, list_packets};
-use super::part::ReplayOutcome;
 use super::requests::{LoadedNode, Request, StateExport, StateLoad, encode_values};
 use super::value_file::ValueFile;
 use crate::encoding::decode_arrival;
@@ -16,11 +15,7 @@ use slotsim_types::{Config, NodeId, Slot};
 ///
 /// The clock must stand just before that slot. A node that a fault has stopped, or stops in the slot's first instant, closes
 /// its store and waits to be killed.
-pub fn load_states(
-    switch: &Switch,
-    slot: Slot,
-    states: Vec<(NodeId, EncodedNode)>,
-) -> Result<Vec<(NodeId, ReplayOutcome)>> {
+pub fn load_states(switch: &Switch, slot: Slot, states: Vec<(NodeId, EncodedNode)>) -> Result<Vec<LoadedNode>> {
     const CONTEXT: &str = "cannot share the states with the nodes";
     let mut file = ValueFile::create().context(CONTEXT)?;
     let insert_state = |(node, state)| {
@@ -33,9 +28,9 @@ pub fn load_states(
         OpenRequest::send(switch, node, &Request::LoadState(StateLoad { slot, path: path.clone(), values }))
     };
     let finish_load = |request: OpenRequest| {
-        let LoadedNode { outcome, packets } = request.wait_for_response()?;
-        switch.restore_packets(packets);
-        Ok((request.node, outcome))
+        let mut node: LoadedNode = request.wait_for_response()?;
+        switch.restore_packets(std::mem::take(&mut node.packets));
+        Ok(node)
     };
     Vec::from_iter(states.into_iter().map(send_request)).into_iter().map(finish_load).collect()
 }

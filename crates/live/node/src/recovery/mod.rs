@@ -11,4 +11,4 @@ pub(crate) mod value_file;
 pub use canonical::{export_running_nodes, export_stopped_node, hash_running_nodes, load_states};
 pub use client::{finish_replay, read_replayed_histories, save_running_nodes, save_stopped_node, start_replay};
 pub use part::{NodePart, ReplayOutcome};
-pub use requests::Replay;
+pub use requests::{LoadedNode, Replay};

@@ -38,11 +38,13 @@ pub(crate) struct StateLoad {
 }
 
 #[derive(Saveable)]
-pub(crate) struct LoadedNode {
+pub struct LoadedNode {
     /// That of the state, before the faults of its instant.
     pub outcome: ReplayOutcome,
+    /// When the node's core has finished the work of the state.
+    pub busy_time: ProtocolTime,
     /// The messages in flight to the node.
-    pub packets: Vec<Packet>,
+    pub(crate) packets: Vec<Packet>,
 }
 
 #[derive(Saveable)]

@@ -190,24 +190,29 @@ impl LocalCluster {
         self.guide.as_ref()?.find_state(self.context.config.get_slot_start(self.end_slot) + 1)
     }
 
-    /// Starts a process for each node. `states` is indexed by node, and is `None` at genesis.
-    pub fn start_nodes(&mut self, states: Option<Vec<EncodedNode>>) -> Result<()> {
+    /// Starts a process for each node. `states` is indexed by node, and is `None` at genesis. Returns the latest time until
+    /// which the core of a node is busy.
+    pub fn start_nodes(&mut self, states: Option<Vec<EncodedNode>>) -> Result<ProtocolTime> {
         let (context, slot) = (self.context.clone(), self.start_slot);
         let (config, start_time) = (&context.config, context.config.get_slot_start(slot));
+        let mut busy_time = start_time;
         if let Some(states) = states {
             iter_nodes(config).try_for_each(|node| self.processes.spawn_node(node, true))?;
             let states = iter_nodes(config).zip(states).collect();
-            let outcomes = self.run_job(start_time, || load_states(&context.switch, slot, states))?;
+            let loaded_nodes = self.run_job(start_time, || load_states(&context.switch, slot, states))?;
             let nodes = &mut self.processes.nodes;
             for past in self.timeline.take_due_actions(start_time - 1) {
                 nodes[past.node.as_usize()].faults.apply_action(past.action);
             }
-            nodes.iter_mut().zip(outcomes).for_each(|(node, (_, outcome))| node.leave_replay(node.faults, outcome));
+            for (node, loaded) in nodes.iter_mut().zip(loaded_nodes) {
+                node.leave_replay(node.faults, loaded.outcome);
+                busy_time = busy_time.max(loaded.busy_time);
+            }
         }
         self.processes.update_nodes()?;
         let node_hosts = vec![0; config.get_node_count()].into();
         context.switch.begin_generation(Generation { number: 1, members: [(0, 1)].into(), node_hosts });
-        Ok(())
+        Ok(busy_time)
     }
 
     /// Runs the nodes until just before `time`, and `job` on another thread meanwhile. The faults at `time` wait for the next
