@@ -80,7 +80,7 @@ class Verifier:
 
     def __init__(self, genesis: Json) -> None:
         self.chain_id = bytes.fromhex(genesis["chain_id"])
-        self.quorum: int = genesis["quorum"]
+        self.quorum = int(genesis["quorum"])
         self.slot_seconds: float = genesis["slot_duration_ns"] / 1e9
         self.state_root: str = genesis["state_root"]
         keys = bytes.fromhex(genesis["public_keys"]["bls"])
@@ -91,7 +91,7 @@ class Verifier:
             )
             for start in range(0, len(keys), PUBLIC_KEY_BYTES)
         ]
-        self.stakes: list[int] = genesis.get("stakes") or [1] * len(self.public_keys)
+        self.stakes = [int(stake) for stake in genesis.get("stakes") or [1] * len(self.public_keys)]
 
     def verify_certificate(self, certificate: Json, header: Header) -> None:
         """Check that a quorum voted for `header`."""

@@ -87,6 +87,13 @@ fn unequal_stakes_give_the_virtual_rows() {
 }
 
 #[test]
+fn stakes_in_wei_give_the_virtual_rows() {
+    let settings = "validators.stakes = ['40000000000000000001', '7', '30000000000000000003', 25e18]
+        faults = [{ kind = 'crash', validators = 'stake:33%', slots = '4', disk = 'empty' }]";
+    assert_engines_agree(&Workspace::new(16, settings), "--clock fast");
+}
+
+#[test]
 fn blocks_that_fit_the_deadline_give_the_virtual_rows() {
     let settings = "builders.strategies = [{ builders = 'all', strategy = 'fit-deadline' }]
         builders.safety_margin = '97%'\nprover.estimate_error = 0.5";

@@ -9,7 +9,7 @@ use slotsim_results::{
     CHECKPOINT_FILE, FINAL_FILES, INITIAL_FILES, MANIFEST_FILE, REPLACEMENT_DIRECTORY, Recorder, RunDirectory,
     RunState, SCENARIO_FILE, SLOTS_CSV_FILE, SlotRow, Summary, count_final_rows, get_build_id,
 };
-use slotsim_scenario::{LATENCY_FILE, WORKLOAD_FILE};
+use slotsim_scenario::DATA_FILES;
 use std::{
     fs, io,
     path::{Path, PathBuf},
@@ -166,7 +166,7 @@ fn copy_results(path: &Path, temporary_parent: &Path) -> Result<PathBuf> {
 /// The rename of the replay's directory commits the replacement, which a later `resume` finishes after a kill.
 fn replace_results(path: &Path, replay_path: &Path) -> Result<()> {
     // A replay reads the data files from the scenario, and makes no copies.
-    let is_obsolete = |name: &&str| !replay_path.join(name).exists() && ![WORKLOAD_FILE, LATENCY_FILE].contains(name);
+    let is_obsolete = |name: &&str| !replay_path.join(name).exists() && !DATA_FILES.contains(name);
     for name in iter_result_files().filter(is_obsolete) {
         remove_file(path, name)?;
     }

@@ -3,7 +3,7 @@
 use crate::{run_history::RunHistory, slot_set::SlotSet};
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
-use slotsim_types::Bitmap;
+use slotsim_types::{Bitmap, Stake};
 
 const LOST_DISK_DESCRIPTION: &str = "with a lost disk that was not yet repaired";
 
@@ -72,7 +72,7 @@ impl FaultModel {
         }
     }
 
-    fn add_excess(&mut self, run: &RunHistory, cause: ExcessCause, faulty_stake: usize, groups: &[(&Bitmap, &str)]) {
+    fn add_excess(&mut self, run: &RunHistory, cause: ExcessCause, faulty_stake: Stake, groups: &[(&Bitmap, &str)]) {
         let slot = run.timeline.current_slot.0;
         if let Some(excess) = self.excesses.iter_mut().find(|excess| excess.cause == cause) {
             return excess.slots.push_with_limit(slot, usize::MAX);

@@ -6,7 +6,7 @@ use crate::{
 };
 use slotsim_recording::{Action, SampleKind, SlotBatch, SlotConditions};
 use slotsim_state::Saveable;
-use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, PayloadId, Slot};
+use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, PayloadId, Slot, Stake};
 use std::sync::Arc;
 
 #[derive(Saveable)]
@@ -19,13 +19,25 @@ pub struct RunHistory {
     #[saveable(environment)]
     pub slot_count: u64,
     /// Q = ceil(2N/3). Like N and the next two thresholds, it is an amount of stake.
-    pub quorum: usize,
+    pub quorum: Stake,
     /// W = ceil(N/3).
-    pub witness_threshold: usize,
+    pub witness_threshold: Stake,
     /// H = K - C + 1: any H validators hold enough shards for a rebuild. It is W under the default code.
-    pub holder_threshold: usize,
+    pub holder_threshold: Stake,
     pub timeline: Timeline,
     pub chain: Chain,
+}
+
+/// Derives H from the shards that each validator holds, so that too few shards for its stake are a violation. Validators with
+/// fewer than K shards have at most K - 1 times the highest stake for one shard.
+fn compute_holder_threshold(config: &Config) -> Stake {
+    let (data_shard_count, threshold) = (config.get_data_shard_count(), config.get_holder_threshold());
+    let bound_stake = |validator| {
+        let shard_count = config.get_custody_span(validator).len();
+        (shard_count < data_shard_count)
+            .then(|| (data_shard_count as Stake - 1) * config.get_stake(validator) / shard_count.max(1) as Stake + 1)
+    };
+    config.iter_validators().filter(|_| config.stakes.is_some()).filter_map(bound_stake).fold(threshold, Stake::max)
 }
 
 impl RunHistory {
@@ -35,7 +47,7 @@ impl RunHistory {
             slot_count,
             quorum: total_stake - total_stake / 3,
             witness_threshold: total_stake.div_ceil(3),
-            holder_threshold: config.get_holder_threshold(),
+            holder_threshold: compute_holder_threshold(&config),
             timeline: Timeline::new(config.clone()),
             chain: Chain::new(&config, backend.get_genesis_root()),
             config,
@@ -83,9 +95,9 @@ impl RunHistory {
         self.config.sum_stake(validators) >= self.quorum
     }
 
-    pub(crate) fn sum_honest_stake(&self, validators: &Bitmap) -> usize {
+    pub(crate) fn sum_honest_stake(&self, validators: &Bitmap) -> Stake {
         match self.config.stakes {
-            None => self.timeline.count_honest(validators),
+            None => self.timeline.count_honest(validators) as Stake,
             Some(_) => self.config.sum_stake(&validators.subtract(&self.timeline.byzantine.validators)),
         }
     }

@@ -8,7 +8,7 @@ use slotsim_recording::{
     flatten_offsets,
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, BlockRef, Config, NodeId, Slot, StatementKind, View};
+use slotsim_types::{Bitmap, BlockRef, Config, NodeId, Slot, Stake, StatementKind, View};
 use std::collections::BTreeMap;
 
 #[derive(Default, Saveable)]
@@ -202,10 +202,10 @@ impl Activities {
             }
             Action::RuleObjection(objection) => {
                 let (block, stake) = (self.get_block_activity(objection.block)?, config.sum_stake(nodes));
-                block.payload_objection_stake += stake * usize::from(objection.is_payload_late);
-                block.proof_objection_stake += stake * usize::from(objection.is_proof_late);
+                block.payload_objection_stake += stake * Stake::from(objection.is_payload_late);
+                block.proof_objection_stake += stake * Stake::from(objection.is_proof_late);
                 block.other_objection_stake +=
-                    stake * usize::from(!objection.is_payload_late && !objection.is_proof_late);
+                    stake * Stake::from(!objection.is_payload_late && !objection.is_proof_late);
             }
             Action::BlockAfterPrevoteDeadline(block) => {
                 self.get_block_activity(*block)?.late_receivers.union_with(nodes)
@@ -213,8 +213,8 @@ impl Activities {
             Action::ViewFrozen(report) => {
                 let (block, stake) = (self.get_block_activity(report.block)?, config.sum_stake(nodes));
                 block.viewers.union_with(nodes);
-                block.payload_on_time_stake += stake * usize::from(report.is_payload_on_time);
-                block.proof_on_time_stake += stake * usize::from(report.is_proof_on_time);
+                block.payload_on_time_stake += stake * Stake::from(report.is_payload_on_time);
+                block.proof_on_time_stake += stake * Stake::from(report.is_proof_on_time);
                 block.payload_on_time_count += nodes.len() * usize::from(report.is_payload_on_time);
                 block.proof_on_time_count += nodes.len() * usize::from(report.is_proof_on_time);
                 block.invalid_proof_count += nodes.len() * usize::from(report.has_invalid_proof);

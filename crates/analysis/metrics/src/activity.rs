@@ -8,7 +8,7 @@ use slotsim_recording::{
 };
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, Config, Digest, Nanos, NodeId, PrevoteRefusal, ProtocolTime, Record, Slot, View};
+use slotsim_types::{Bitmap, Config, Digest, Nanos, NodeId, PrevoteRefusal, ProtocolTime, Record, Slot, Stake, View};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default, Saveable)]
@@ -148,9 +148,10 @@ impl SlotActivity {
             let mut stakes = Vec::from_iter(block.viewers_without_payload.iter().map(|node| config.get_stake(node)));
             stakes.sort_unstable();
             let further_count = viewer_count.saturating_sub(block.payload_on_time_count);
-            block.payload_on_time_stake += stakes.into_iter().take(further_count).sum::<usize>();
+            block.payload_on_time_stake += stakes.into_iter().take(further_count).sum::<Stake>();
             block.payload_on_time_count += further_count;
-            block.early_view_stake = self.counters[CounterKind::EarlyViews as usize] as usize;
+            block.early_view_stake =
+                Stake::from(self.counters[CounterKind::EarlyViews as usize]) << config.get_stake_counter_shift();
         }
     }
 
@@ -199,7 +200,7 @@ pub(crate) struct BlockActivity {
     /// Validators that prevoted or refused to. Only the first refusal of each counts.
     pub responders: Bitmap,
     pub prevoters: Bitmap,
-    pub prevote_stake: usize,
+    pub prevote_stake: Stake,
     pub voters: Bitmap,
     /// Validators that froze any view.
     pub viewers: Bitmap,
@@ -212,16 +213,16 @@ pub(crate) struct BlockActivity {
     /// Validators that froze a view without having the payload by the deadline.
     pub viewers_without_payload: Bitmap,
     pub payload_on_time_count: usize,
-    pub payload_on_time_stake: usize,
+    pub payload_on_time_stake: Stake,
     /// See [`CounterKind::EarlyViews`].
-    pub early_view_stake: usize,
+    pub early_view_stake: Stake,
     pub proof_on_time_count: usize,
-    pub proof_on_time_stake: usize,
+    pub proof_on_time_stake: Stake,
     pub invalid_proof_count: usize,
     /// Of the views with a `RuleObjection`: to the payload, to the proof, and to neither by itself.
-    pub payload_objection_stake: usize,
-    pub proof_objection_stake: usize,
-    pub other_objection_stake: usize,
+    pub payload_objection_stake: Stake,
+    pub proof_objection_stake: Stake,
+    pub other_objection_stake: Stake,
     pub refusals: Vec<(PrevoteRefusal, Bitmap)>,
     pub milestones: Vec<(MilestoneKind, ProtocolTime)>,
 }
@@ -232,7 +233,7 @@ impl BlockActivity {
     }
 
     /// Returns the stake whose views had the payload, and that whose views had the proof, early enough for the voting rule.
-    pub fn sum_accepted_stakes(&self) -> (usize, usize) {
+    pub fn sum_accepted_stakes(&self) -> (Stake, Stake) {
         (
             self.payload_on_time_stake - self.payload_objection_stake,
             self.proof_on_time_stake - self.proof_objection_stake,

@@ -22,7 +22,7 @@ use slotsim_recording::{
 };
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot, View};
+use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot, Stakes, View};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The validators over which a row's arrival percentiles are computed.
@@ -151,7 +151,7 @@ impl Analysis {
             slot_count: run.slot_count,
             validator_count: config.validator_count,
             builder_count: config.builder_count,
-            stakes: config.stakes.clone().map(Vec::from),
+            stakes: config.stakes.as_ref().map(Stakes::to_json),
             voting_rule: config.voting_rule.name.clone(),
             slot_ms: to_milliseconds(config.timing.slot_duration),
             speedup: report.speedup.unwrap_or(get_automatic_speedup(to_milliseconds(config.timing.slot_duration))),

@@ -14,9 +14,9 @@ pub(crate) fn count_tolerated_failures(config: &Config) -> Option<i64> {
 /// It does not hold for unequal stakes.
 pub(crate) fn compute_false_acceptance_bound(config: &Config) -> Option<f64> {
     let (Availability::Sampling { sample_count }, None) = (config.availability, &config.stakes) else { return None };
-    let (holder_count, sample_count) = (config.get_holder_threshold() - 1, sample_count as usize);
+    let (holder_count, sample_count) = (config.get_holder_threshold() as usize - 1, sample_count as usize);
     let released_count = holder_count.saturating_sub(1);
-    let candidate_count = (config.get_quorum() - 1).max(released_count).max(sample_count);
+    let candidate_count = (config.get_quorum() as usize - 1).max(released_count).max(sample_count);
     let get_chance = |index| released_count.saturating_sub(index) as f64 / (candidate_count - index) as f64;
     Some(holder_count as f64 / f64::from(config.validator_count) * (0..sample_count).map(get_chance).product::<f64>())
 }

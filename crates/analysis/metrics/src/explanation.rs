@@ -9,13 +9,13 @@ use crate::{
 };
 use slotsim_checker::OutcomeVerdict;
 use slotsim_recording::{BinScale, MilestoneKind, SampleKind};
-use slotsim_types::{Availability, Config, PrevoteRefusal, ProtocolTime, Slot, View};
+use slotsim_types::{Availability, Config, PrevoteRefusal, ProtocolTime, Slot, Stake, View};
 
 pub(crate) struct Explanation {
     pub reason: Reason,
     pub loss_cause: Option<LossCause>,
     pub timely_count: usize,
-    pub timely_stake: usize,
+    pub timely_stake: Stake,
 }
 
 /// `later_activities` are those of the following slots.
@@ -24,8 +24,10 @@ pub(crate) fn explain_outcome(data: &SlotData, verdict: OutcomeVerdict, later_ac
     // If a quorum reported `late` views, only the views that a crash left unreported can explain a proven block.
     let are_all_views_late = block.timely.is_empty() && run.is_quorum(&block.receivers);
     let timely_count = if are_all_views_late { verdict.restored_view_count } else { block.timely.len() };
-    // Each restored view has at least one unit.
-    let timely_stake = if are_all_views_late { timely_count } else { run.config.sum_stake(&block.timely) };
+    let timely_stake = match are_all_views_late {
+        true => bound_unknown_stake(&run.config, timely_count),
+        false => run.config.sum_stake(&block.timely),
+    };
     let reason = match data.get_outcome() {
         RowOutcome::Proven if verdict.is_late_proof_accepted => Reason::LateProofAccepted,
         RowOutcome::Proven if timely_stake >= run.quorum => Reason::Timely,
@@ -50,6 +52,11 @@ pub(crate) fn explain_outcome(data: &SlotData, verdict: OutcomeVerdict, later_ac
     Explanation { reason, loss_cause, timely_count, timely_stake }
 }
 
+/// Returns a lower bound of the stake of `count` validators that are not known.
+fn bound_unknown_stake(config: &Config, count: usize) -> Stake {
+    config.iter_validators().map(|validator| config.get_stake(validator)).min().unwrap_or(0) * count as Stake
+}
+
 /// Returns whether the views that were not frozen, or do not count, matter more than the `late` ones.
 fn are_views_missing(config: &Config, block: &BlockActivity) -> bool {
     let view_stake = config.sum_stake(&block.receivers);
@@ -65,7 +72,7 @@ fn was_data_on_time(config: &Config, block: &BlockActivity) -> bool {
     payload_stake.min(proof_stake) >= config.sum_stake(&block.viewers)
 }
 
-fn sum_late_stake(config: &Config, block: &BlockActivity) -> usize {
+fn sum_late_stake(config: &Config, block: &BlockActivity) -> Stake {
     config.sum_stake(&block.receivers.subtract(&block.timely))
 }
 
@@ -211,7 +218,7 @@ fn explain_missing_prevotes(data: &SlotData) -> Reason {
     let deciders = block.list_deciders();
     let arrival_stake = match config.stakes {
         Some(_) => config.sum_stake(&block.receivers.subtract(&block.late_receivers)),
-        None => activity.samples[SampleKind::BlockArrival as usize].count_up_to(deadline_bin) as usize,
+        None => activity.samples[SampleKind::BlockArrival as usize].count_up_to(deadline_bin).into(),
     };
     // A validator that stops before the observation deadline reports no arrival time.
     let on_time_stake = arrival_stake + config.sum_stake(&deciders.subtract(&block.receivers));

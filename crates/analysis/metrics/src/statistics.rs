@@ -118,7 +118,7 @@ impl Statistics {
         Statistics {
             slot_count,
             slot_duration: config.timing.slot_duration,
-            witness_threshold: config.get_witness_threshold() as u64,
+            witness_threshold: (config.get_witness_threshold() >> config.get_stake_counter_shift()) as u64,
             batch_count: 0,
             bin_counts: Default::default(),
             missing_arrivals: MissingArrivals::default(),

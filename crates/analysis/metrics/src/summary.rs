@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_checker::{ModelExcess, PromiseStatus, Promises, RecoveryTimes, SlotSet};
 use slotsim_recording::RegenerationCounts;
 use slotsim_scenario::FaultKind;
-use slotsim_types::{Digest, Slot};
+use slotsim_types::{Digest, JsonStake, Slot};
 use std::collections::BTreeMap;
 
 /// The checked result of a run. Its `Display` form is the text that `run` and `check` print.
@@ -28,9 +28,9 @@ pub struct Summary {
     pub slot_count: u64,
     pub validator_count: u32,
     pub builder_count: u32,
-    /// The units of stake of each validator; absent if they are equal.
+    /// The stake of each validator; absent if they are equal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stakes: Option<Vec<u32>>,
+    pub stakes: Option<Vec<JsonStake>>,
     pub voting_rule: String,
     pub slot_ms: f64,
     /// `timing.speedup`: how much faster than in the real world the network and the nodes are.

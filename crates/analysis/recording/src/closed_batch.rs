@@ -108,7 +108,7 @@ impl ClosedBatch {
                         .is_some_and(|&time| arrival.reported_at > Some(time));
                 if follows_view {
                     *self.batch.counters.entry((key.slot, CounterKind::EarlyViews)).or_default() +=
-                        config.get_stake(arrival.validator) as u64;
+                        (config.get_stake(arrival.validator) >> config.get_stake_counter_shift()) as u64;
                 }
             }
         }

@@ -171,9 +171,11 @@ impl EventCollector {
                 batch.milestones.push(create_milestone(parent, MilestoneKind::BidReceived { slot, view }))
             }
             Event::MessageSent { .. } | Event::MessageReceived { .. } => {}
-            Event::DeletionOverdue => {
-                batch.add_count(batch.slot, CounterKind::OverdueDeletions, config.get_stake(node) as u64)
-            }
+            Event::DeletionOverdue => batch.add_count(
+                batch.slot,
+                CounterKind::OverdueDeletions,
+                (config.get_stake(node) >> config.get_stake_counter_shift()) as u64,
+            ),
             &Event::PayloadPartlyReleased(block) => {
                 batch.milestones.push(create_milestone(block, MilestoneKind::PayloadPartlyReleased))
             }

@@ -196,7 +196,7 @@ fn find_quorum_time(config: &Config, mut votes: Vec<(ProtocolTime, NodeId)>) -> 
         votes.sort_unstable();
         config.find_quorum_value(votes)
     } else {
-        let index = Some(config.get_quorum() - 1).filter(|&index| index < votes.len())?;
+        let index = Some(config.get_quorum() as usize - 1).filter(|&index| index < votes.len())?;
         Some(votes.select_nth_unstable(index).1.0)
     }
 }

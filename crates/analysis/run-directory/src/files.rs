@@ -20,15 +20,15 @@ use slotsim_checker::AuditCheckpoint;
 use slotsim_checkpoint::FilePrefix;
 use slotsim_metrics::{SlotRow, Summary};
 use slotsim_recording::{Entry, SealedFile};
-use slotsim_scenario::{LATENCY_FILE, WORKLOAD_FILE};
+use slotsim_scenario::{LATENCY_FILE, STAKE_FILE, WORKLOAD_FILE};
 use std::{
     fs::File,
     path::{Path, PathBuf},
 };
 
 /// The files that a recorder can create before the first slot. The recording is first, because no row may precede it.
-pub const INITIAL_FILES: [&str; 6] =
-    [RECORDING_FILE, TRACE_FILE, ARRIVALS_CSV_FILE, SLOTS_CSV_FILE, WORKLOAD_FILE, LATENCY_FILE];
+pub const INITIAL_FILES: [&str; 7] =
+    [RECORDING_FILE, TRACE_FILE, ARRIVALS_CSV_FILE, SLOTS_CSV_FILE, WORKLOAD_FILE, LATENCY_FILE, STAKE_FILE];
 /// The files that a run writes when it ends or is interrupted.
 pub const FINAL_FILES: [&str; 3] = [SLOTS_PARQUET_FILE, NODES_CSV_FILE, SUMMARY_FILE];
 /// The append-only files of a traced run.

@@ -10,7 +10,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use serde::Serialize;
 use slotsim_backend::PublicKeys;
-use slotsim_types::{Aggregate, Block, Config, Proof, Slot};
+use slotsim_types::{Aggregate, Block, Config, JsonStake, Proof, Slot, Stakes};
 use std::sync::Arc;
 use utoipa::ToSchema;
 
@@ -21,6 +21,15 @@ fn encode_canonical(value: &impl BorshSerialize) -> String {
     hex::encode(borsh::to_vec(value).expect("writing to a Vec cannot fail"))
 }
 
+/// An amount of stake.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+#[expect(dead_code, reason = "it only describes `JsonStake` in the OpenAPI document")]
+enum StakeBody {
+    Number(u64),
+    Decimal(String),
+}
+
 /// What every node of a run shares.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct GenesisBody {
@@ -29,10 +38,14 @@ pub(crate) struct GenesisBody {
     state_root: String,
     validator_count: u32,
     builder_count: u32,
-    /// The stake of each validator; null if each has 1.
-    stakes: Option<Vec<u32>>,
-    /// The stake of the signers that a certificate needs.
-    quorum: usize,
+    /// The stake of each validator; null if each has 1. If their total is 2^53 or more, they are decimal strings.
+    #[schema(value_type = Option<Vec<StakeBody>>)]
+    stakes: Option<Vec<JsonStake>>,
+    /// The stake of the signers that a certificate needs. It is a decimal string if the `stakes` are.
+    #[schema(value_type = StakeBody)]
+    quorum: JsonStake,
+    /// The number of coded shards that belong to each validator; null if `stakes` is.
+    shard_counts: Option<Vec<u32>>,
     /// The number of proof systems that a proof needs.
     proof_threshold: usize,
     slot_duration_ns: i64,
@@ -195,8 +208,9 @@ pub(crate) async fn get_genesis(State(shared): State<Arc<Shared>>) -> impl IntoR
             state_root: state_root.to_string(),
             validator_count: config.validator_count,
             builder_count: config.builder_count,
-            quorum: config.get_quorum(),
-            stakes: config.stakes.clone().map(Vec::from),
+            quorum: JsonStake::new(config.get_quorum(), config.get_total_stake()),
+            stakes: config.stakes.as_ref().map(Stakes::to_json),
+            shard_counts: config.stakes.as_ref().map(Stakes::list_shard_counts),
             proof_threshold: config.get_proof_threshold(),
             slot_duration_ns: config.timing.slot_duration,
             chunk_bytes: config.gossip.chunk_bytes,

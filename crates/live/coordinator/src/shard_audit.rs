@@ -37,9 +37,9 @@ impl<'a> ShardAudit<'a> {
 
     /// Fails unless validators with empty disks can repair every unexpired payload from the holders.
     pub fn check_repair(&self) -> Result<()> {
-        let (mut slots, threshold) = (self.list_unexpired_slots()?, self.config.get_holder_threshold());
+        let (mut slots, threshold) = (self.list_unexpired_slots()?, self.config.get_owned_shard_threshold());
         let mut holders = self.list_holders(&slots, false)?.into_iter();
-        slots.retain(|_| holders.next().is_some_and(|holders| self.config.sum_stake(&holders) < threshold));
+        slots.retain(|_| holders.next().is_some_and(|holders| self.config.sum_owned_shards(&holders) < threshold));
         if slots.is_empty() {
             return Ok(());
         }
@@ -47,7 +47,7 @@ impl<'a> ShardAudit<'a> {
         let custody_start = self.query_hosts::<Slot>(&SurveyRequest::FindCustodyStart)?.into_iter().max();
         slots.retain(|&slot| Some(slot) >= custody_start);
         for (slot, holders) in slots.iter().zip(self.list_holders(&slots, true)?) {
-            let count = self.config.sum_stake(&holders);
+            let count = self.config.sum_owned_shards(&holders);
             ensure!(
                 count >= threshold,
                 "{count} shards of the payload of slot {slot} would remain, and {threshold} are required"

@@ -21,7 +21,7 @@ use slotsim_node::Genesis;
 use slotsim_preflight::{check_coordinator_disk, estimate_coordinator_disk, wait_for_disk_space};
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{INITIAL_FILES, LOCK_FILE, MANIFEST_FILE, Recorder, RunDirectory, SCENARIO_FILE, lock_directory};
-use slotsim_scenario::{LATENCY_FILE, WORKLOAD_FILE};
+use slotsim_scenario::DATA_FILES;
 use slotsim_supervisor::{Cause, CoordinatorSettings, JoinedHost, Output};
 use slotsim_types::Slot;
 
@@ -109,7 +109,7 @@ impl BundledRun {
         }
         let directory = RunDirectory::create_with_manifest(Some(path), manifest, &genesis.scenario)?;
         let layout = Layout::new(path)?;
-        for name in [WORKLOAD_FILE, LATENCY_FILE].into_iter().filter(|&name| data_files.contains_key(name)) {
+        for name in DATA_FILES.into_iter().filter(|&name| data_files.contains_key(name)) {
             let bytes = hex::decode(&data_files[name]).with_context(|| format!("the bundle has an invalid {name}"))?;
             replace_file(&path.join(name), &bytes, Durability::Synced)
                 .with_context(|| format!("cannot write {name}"))?;

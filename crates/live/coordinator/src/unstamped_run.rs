@@ -9,7 +9,7 @@ use slotsim_clock::ClockMode;
 use slotsim_control::plan::Plan;
 use slotsim_results::{Progress, RowOutcome, RunDirectory};
 use slotsim_supervisor::HostIndex;
-use slotsim_types::{Config, Digest, Nanos, ProtocolTime, SECOND, Slot};
+use slotsim_types::{Config, Digest, Nanos, ProtocolTime, SECOND, Slot, Stake};
 
 /// On the wall clock, a host reports its time up to this long before it has stored it.
 const MAX_UNSTORED_DURATION: Nanos = 2 * SECOND;
@@ -74,7 +74,8 @@ impl RecordedRun {
             validators.iter().filter(|store| store.lock_slot <= saved_slot && store.has_recorded_loss).count();
         ensure!(
             saved_slot == Slot::GENESIS
-                || lock_count + wiped_count.max(config.get_witness_threshold() - 1) >= config.get_quorum(),
+                || lock_count as Stake + (wiped_count as Stake).max(config.get_witness_threshold() - 1)
+                    >= config.get_quorum(),
             "the run had saved slot {saved_slot}, but the stores of only {lock_count} of {} validators show that, so the \
              others are absent or old copies; restore the latest data",
             config.validator_count

@@ -12,7 +12,7 @@ use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::{path::Path, sync::Arc};
 
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
 /// The economics of a resolved scenario without that table.
 const UNRECORDED_ECONOMICS: &str = r#"

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, Stake};
 
 use crate::entry::{LossCause, RestartCause};
 use crate::settings::HostIndex;
@@ -47,7 +47,7 @@ pub enum Cause {
         format_losses(.losses),
         if *.restart_cause == RestartCause::OtherBuild { "resume with that build, and " } else { "" }
     )]
-    TooManyLosses { count: usize, limit: usize, losses: HostLosses, restart_cause: RestartCause },
+    TooManyLosses { count: Stake, limit: Stake, losses: HostLosses, restart_cause: RestartCause },
     #[error("{error} ({}); start each host with its latest directory, not an old copy", format_losses(.losses))]
     TooFewShards { error: String, losses: HostLosses },
     /// The stores of these hosts, or else the coordinator's events, have passed the bound.

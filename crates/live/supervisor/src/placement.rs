@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, Stake};
 
 use crate::entry::NodeMove;
 use crate::settings::{HostIndex, Settings};
@@ -109,7 +109,7 @@ pub(crate) fn sum_host_stakes(
     settings: &Settings,
     node_hosts: &[HostIndex],
     hosts: &BTreeSet<HostIndex>,
-) -> BTreeMap<HostIndex, usize> {
+) -> BTreeMap<HostIndex, Stake> {
     let mut stakes = BTreeMap::from_iter(hosts.iter().map(|&host| (host, 0)));
     for (node, &host) in (0..).map(NodeId).zip(node_hosts) {
         stakes.entry(host).and_modify(|stake| *stake += settings.sum_stake([&node]));

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, Slot, Stakes};
+use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, Slot, Stake, Stakes};
 
 /// The interval between two [`Input::Tick`](crate::Input::Tick).
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -113,24 +113,24 @@ pub struct ReplaySettings {
 }
 
 impl Settings {
-    pub(crate) fn get_total_stake(&self) -> usize {
-        self.stakes.as_ref().map_or(self.validator_count as usize, Stakes::get_total)
+    pub(crate) fn get_total_stake(&self) -> Stake {
+        self.stakes.as_ref().map_or(self.validator_count.into(), Stakes::get_total)
     }
 
     /// Returns the stake of the validators among `nodes`, which are distinct.
-    pub(crate) fn sum_stake<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> usize {
+    pub(crate) fn sum_stake<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> Stake {
         let get_stake =
-            |&node| self.stakes.as_ref().map_or(self.is_validator(node).into(), |stakes| stakes.get_units(node).len());
+            |&node| self.stakes.as_ref().map_or(self.is_validator(node).into(), |stakes| stakes.get_stake(node));
         nodes.into_iter().map(get_stake).sum()
     }
 
     /// Returns W = ceil(N/3).
-    pub(crate) fn get_witness_threshold(&self) -> usize {
+    pub(crate) fn get_witness_threshold(&self) -> Stake {
         self.get_total_stake().div_ceil(3)
     }
 
     /// Returns N - Q, the stake that need not have voted for a saved block.
-    pub(crate) fn get_max_lagging_stake(&self) -> usize {
+    pub(crate) fn get_max_lagging_stake(&self) -> Stake {
         self.get_total_stake() / 3
     }
 

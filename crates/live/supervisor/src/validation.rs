@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use slotsim_types::{NodeId, ProtocolTime, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot, Stake};
 
 use crate::cause::{Cause, HostLosses};
 use crate::checkpoint::{Checkpoint, PartHolders, Party, Verification, select_holders};
@@ -397,7 +397,7 @@ impl Assessment {
     }
 
     /// A quorum has flushed a lock on each committed block. So some validators have lost it if too many lag.
-    fn count_unrecorded_losses(&self, settings: &Settings, ignored_nodes: &BTreeSet<NodeId>) -> usize {
+    fn count_unrecorded_losses(&self, settings: &Settings, ignored_nodes: &BTreeSet<NodeId>) -> Stake {
         settings
             .sum_stake(self.lagging_nodes.difference(ignored_nodes))
             .saturating_sub(settings.get_max_lagging_stake())

@@ -1,5 +1,6 @@
 //! Derives the scenario of a fork.
 
+use crate::load::Origin;
 use crate::periods::{append_period, check_changes, list_periods};
 use crate::{FileCache, Overrides, Scenario, ScenarioError, Settings};
 use slotsim_values::error::{SettingError, check_range};
@@ -27,12 +28,13 @@ impl Scenario {
                 let slots = settings.slots.max(self.get_slot_count());
                 let whole_run = Settings { slots, trace: self.get_settings().trace.clone(), ..settings.clone() };
                 let text = toml::to_string(&whole_run).expect("`settings` were validated");
-                let parse_text = |overrides, is_new_run| {
-                    Scenario::parse_with_cache("fork", &text, overrides, voting_rules, files, is_new_run)
+                let parse_text = |overrides, origin| {
+                    Scenario::parse_with_cache("fork", &text, overrides, voting_rules, files, origin)
                 };
                 // The checks of a new run apply unless the stored run already fails them.
                 let no_overrides = Overrides::default();
-                let changed = parse_text(&overrides, parse_text(&no_overrides, true).is_ok())?.get_settings().clone();
+                let origin = parse_text(&no_overrides, Origin::Fork).map_or(Origin::StoredRun, |_| Origin::Fork);
+                let changed = parse_text(&overrides, origin)?.get_settings().clone();
                 check_changes(&settings, &changed).map_err(locate_error)?;
                 check_range("--slot", slot, 1..=changed.slots).map_err(locate_error)?;
                 if first_slot <= changed.slots {

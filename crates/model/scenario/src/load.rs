@@ -2,7 +2,7 @@
 
 use crate::data_files::embed_data_files;
 use crate::protocol::check_removed_settings;
-use crate::settings::EarlierSettings;
+use crate::settings::{EarlierSettings, ValidatorSettings};
 use crate::{BUILTIN_SCENARIOS, FileCache, Scenario, ScenarioError, Settings, find_builtin_scenario};
 use slotsim_values::error::{SettingError, describe_unknown_name};
 use slotsim_values::selection::IndexRanges;
@@ -14,6 +14,9 @@ use toml::{Table, Value};
 /// Follows a syntax error, of which a quantity without quotes is the most common cause.
 const QUOTING_HINT: &str = r#"names and values with units need straight quotes, as in size = "2 MB""#;
 
+/// The keys of `validators` that `stake_file` sets.
+const STAKE_FILE_KEYS: [&str; 2] = ["count", "stakes"];
+
 /// Command-line options that take precedence over a scenario file.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Overrides {
@@ -23,6 +26,15 @@ pub struct Overrides {
     pub slots: Option<u64>,
     /// `--seed`
     pub seed: Option<u64>,
+}
+
+/// What a scenario's text describes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    StoredRun,
+    /// It keeps the genesis of a stored run, and gets the checks of a new one.
+    Fork,
+    NewRun,
 }
 
 /// Where the settings came from.
@@ -55,7 +67,7 @@ impl Scenario {
         let name = path.to_string_lossy();
         // `parse` also reads the scenarios of existing runs, so only this function refuses a removed setting.
         let parse_text = |name: &str, text: &str| {
-            let scenario = Scenario::parse_with_cache(name, text, overrides, voting_rules, files, true)?;
+            let scenario = Scenario::parse_with_cache(name, text, overrides, voting_rules, files, Origin::NewRun)?;
             check_removed_settings(scenario.get_settings()).map_err(|error| error.locate_at(name, None))?;
             Ok(scenario)
         };
@@ -86,7 +98,7 @@ impl Scenario {
         overrides: &Overrides,
         voting_rules: &[&str],
     ) -> Result<Scenario, ScenarioError> {
-        Scenario::parse_with_cache(file_name, text, overrides, voting_rules, &FileCache::default(), false)
+        Scenario::parse_with_cache(file_name, text, overrides, voting_rules, &FileCache::default(), Origin::StoredRun)
     }
 
     pub(crate) fn parse_with_cache(
@@ -95,14 +107,20 @@ impl Scenario {
         overrides: &Overrides,
         voting_rules: &[&str],
         files: &FileCache,
-        is_new_run: bool,
+        origin: Origin,
     ) -> Result<Scenario, ScenarioError> {
+        let is_new_run = origin != Origin::StoredRun;
         let mut sources = Sources { file_name, text, options: Vec::new() };
         let table = text.parse::<Table>().map_err(|error| {
             let offset = error.span().map(|span| span.start);
             let message = format!("invalid TOML: {} ({})", error.message(), get_syntax_hint(text, offset.unwrap_or(0)));
             sources.locate_offset(SettingError::new("", message), offset)
         })?;
+        // The keys that `validators.stake_file` replaces. Those of a scenario file yield to an option that names the file.
+        let file_validators = table.get("validators").filter(|validators| validators.get("stake_file").is_some());
+        let mut stake_keys = Vec::from_iter(
+            STAKE_FILE_KEYS.into_iter().filter(|key| file_validators.is_some_and(|it| it.get(key).is_some())),
+        );
         let mut settings: Settings = deserialize_settings(table.into()).map_err(|error| sources.locate_error(error))?;
         let file_slot_count = settings.slots;
         // The first option that sets a key which the rows of a workload file replace.
@@ -124,13 +142,23 @@ impl Scenario {
                 if let Some((table, name)) = [("payload", "size"), ("prover", "cost")].into_iter().find(sets_key) {
                     replaced_option.get_or_insert((format!("{table}.{name}"), option.clone()));
                 }
+                stake_keys.extend(STAKE_FILE_KEYS.into_iter().filter(|name| sets_key(&("validators", name))));
                 sources.options.push((key, option));
             }
             settings = deserialize_settings(tree).map_err(|error| sources.locate_error(error))?;
         }
 
         let directory = Path::new(file_name).parent().unwrap_or(Path::new(""));
+        let given_validators = settings.validators.stake_file.is_some().then(|| settings.validators.clone());
         embed_data_files(&mut settings, directory, files).map_err(|error| sources.locate_error(error))?;
+        if let Some(given) = given_validators {
+            check_stake_keys(&given, settings.validators.count, &stake_keys)
+                .map_err(|error| sources.locate_error(error))?;
+        }
+        let has_stakes = settings.validators.stake.is_some() || !settings.validators.stakes.is_empty();
+        if origin == Origin::NewRun && has_stakes && !settings.has_exact_stakes() {
+            settings.validators.has_exact_stakes = true;
+        }
         if let Some(table) = &settings.workload.table
             && let Some((key, option)) = &replaced_option
         {
@@ -158,6 +186,21 @@ impl Scenario {
         drop_later_slots(&mut settings, self.get_slot_count());
         Scenario::from_settings(settings, voting_rules)
     }
+}
+
+/// Fails if the stake file, which leaves `validator_count` validators, has replaced one of the `keys` that the user has set.
+fn check_stake_keys(given: &ValidatorSettings, validator_count: u32, keys: &[&str]) -> Result<(), SettingError> {
+    if keys.contains(&"stakes") && !given.stakes.is_empty() {
+        return Err(SettingError::new("validators.stakes", "set either `stake_file` or `stakes`, not both"));
+    }
+    if keys.contains(&"count") && given.count != validator_count {
+        let message = format!(
+            "{} differs from the {validator_count} rows of `stake_file`; omit it, or set `validators.stake` for further validators",
+            given.count
+        );
+        return Err(SettingError::new("validators.count", message));
+    }
+    Ok(())
 }
 
 /// Returns the likely cause of a syntax error at byte `offset`.

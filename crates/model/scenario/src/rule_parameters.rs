@@ -13,6 +13,12 @@ pub(crate) fn resolve_rule_parameters(
     all_parameters: &[&[Parameter]],
     values: &BTreeMap<String, SlotTime>,
 ) -> SettingResult<BTreeMap<String, i64>> {
+    if let Some(parameter) = parameters.iter().find(|parameter| parameter.unit == Unit::Validators)
+        && i64::try_from(config.get_total_stake()).is_err()
+    {
+        let message = "a share of the stake needs a total below 2^63; give the stakes with fewer digits";
+        return Err(SettingError::new(format!("protocol.rule_parameters.{}", parameter.name), message));
+    }
     let declares = |parameters: &[Parameter], name: &str| parameters.iter().any(|parameter| parameter.name == name);
     let is_foreign =
         |name: &str| !declares(parameters, name) && all_parameters.iter().any(|other| declares(other, name));

@@ -10,6 +10,7 @@ use slotsim_values::distribution::{Distribution, RandomDistribution};
 use slotsim_values::error::ScenarioError;
 use slotsim_values::error::SettingError;
 use slotsim_values::selection::{IndexRanges, NodeSelection};
+use slotsim_values::stake::StakeEntry;
 use slotsim_values::units::{
     Bandwidth, Duration, MatrixEntry, Proportion, REAL_WORLD_SLOT, Share, Size, SlotTime, Speedup,
 };
@@ -100,7 +101,13 @@ define_table! {
         stake: Option<Distribution<f64>> = None,
         /// The stakes of validators 0, 1, ...; the others draw theirs from `stake`, or have 1.
         #[serde(skip_serializing_if = "Vec::is_empty")]
-        stakes: Vec<f64> = Vec::new(),
+        stakes: Vec<StakeEntry> = Vec::new(),
+        /// A CSV file, relative to the scenario file, with a row for each validator and the column `stake`. It sets `stakes` and,
+        /// unless further validators draw theirs from `stake`, also `count`.
+        stake_file: Option<String> = None,
+        /// It is written for a run of a file whose `format_version` is below 7. A stored run without it has rounded stakes.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        has_exact_stakes: bool = false,
     }
 }
 
@@ -581,6 +588,11 @@ impl Settings {
     /// `format_version` and omits the keys that are `None`, so such a key keeps the default with which it was run.
     pub fn select_default<T>(&self, first_version: u32, default: T, earlier_default: T) -> T {
         if self.format_version >= first_version { default } else { earlier_default }
+    }
+
+    /// Returns false for a stored run whose genesis has rounded stakes.
+    pub(crate) fn has_exact_stakes(&self) -> bool {
+        self.select_default(7, true, self.validators.has_exact_stakes)
     }
 
     /// Returns `network.transport`, or its default.

@@ -8,5 +8,6 @@ pub mod coding_rate;
 pub mod distribution;
 pub mod error;
 pub mod selection;
+pub mod stake;
 pub mod tree;
 pub mod units;

@@ -377,7 +377,7 @@ impl NodeLabels {
 fn select_by_stake(config: &Config, share: Share, excluded: &NodeSet) -> Vec<NodeId> {
     let mut validators = Vec::from_iter(config.iter_validators().filter(|&validator| !excluded.contains(validator)));
     validators.sort_by_key(|&validator| Reverse(config.get_stake(validator)));
-    let mut remaining_stake = share.multiply(config.get_total_stake() as i64) as usize;
+    let mut remaining_stake = share.multiply_stake(config.get_total_stake());
     validators.retain(|&validator| {
         remaining_stake.checked_sub(config.get_stake(validator)).map(|stake| remaining_stake = stake).is_some()
     });

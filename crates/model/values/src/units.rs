@@ -1,6 +1,6 @@
 //! Quantities that a scenario writes with a unit.
 
-use slotsim_types::{MICROSECOND, MILLISECOND, Nanos, SECOND};
+use slotsim_types::{MICROSECOND, MILLISECOND, Nanos, SECOND, Stake};
 use std::{fmt, str::FromStr};
 
 pub const BANDWIDTH_RANGE: std::ops::RangeInclusive<Bandwidth> = Bandwidth(10_000)..=Bandwidth(1_000_000_000_000);
@@ -162,6 +162,12 @@ impl Share {
     /// Returns this share of `value`, rounded toward zero.
     pub fn multiply(self, value: i64) -> i64 {
         (i128::from(value) * i128::from(self.0) / i128::from(BILLION)) as i64
+    }
+
+    /// Returns this share of `stake`, rounded down. The share is at most 100%.
+    pub fn multiply_stake(self, stake: Stake) -> Stake {
+        let (numerator, denominator) = (Stake::from(self.0), Stake::from(BILLION));
+        stake / denominator * numerator + stake % denominator * numerator / denominator
     }
 }
 

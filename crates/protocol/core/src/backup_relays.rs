@@ -7,7 +7,7 @@
 use crate::aggregation::Groups;
 use crate::chain::Entry;
 use slotsim_spec::draws;
-use slotsim_types::{Announcement, BroadcastId, Config, Context, Message, Nanos, NodeId, NodeTime};
+use slotsim_types::{Announcement, BroadcastId, Config, Context, Message, Nanos, NodeId, NodeTime, Stake};
 
 /// The mean number of backup relays in a group. With a third of each group's stake faulty, 2% of the groups have no honest one.
 const RELAYS_PER_GROUP: usize = 6;
@@ -118,7 +118,7 @@ fn add_large_proof_query(config: &Config, groups: &Groups, entry: &mut Entry, pe
     let relays: Vec<_> = members.filter(|&member| is_backup_relay(config, entry, member)).collect();
     let requesters: Vec<_> = relays.iter().copied().filter(|it| entry.forwarding.waiting_peers.contains(it)).collect();
     let [total_stake, requester_stake] =
-        [&relays, &requesters].map(|nodes| nodes.iter().map(|&node| config.get_stake(node)).sum::<usize>());
+        [&relays, &requesters].map(|nodes| nodes.iter().map(|&node| config.get_stake(node)).sum::<Stake>());
     if 2 * (requester_stake - config.get_stake(peer)) > total_stake {
         vec![peer]
     } else if 2 * requester_stake > total_stake {

@@ -3,7 +3,7 @@
 
 use slotsim_spec::{blocks, draws, recovery};
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, Bitmap, Config, Context, Message, NodeId, NodeTime, Slot, StatementKind};
+use slotsim_types::{Aggregate, Bitmap, Config, Context, Message, NodeId, NodeTime, Slot, Stake, StatementKind};
 
 #[derive(Saveable)]
 pub struct HeadQuery {
@@ -11,15 +11,15 @@ pub struct HeadQuery {
     started_at: NodeTime,
     sample_size: usize,
     /// It equals `sample_size` if the stakes are equal.
-    sample_stake: usize,
+    sample_stake: Stake,
     responders: Bitmap,
-    response_stake: usize,
+    response_stake: Stake,
     highest_head_slot: Slot,
 }
 
 /// With unequal stakes, the sample has every validator.
-fn get_sample_stake(config: &Config, sample_size: usize) -> usize {
-    sample_size * config.get_total_stake() / config.validator_count as usize
+fn get_sample_stake(config: &Config, sample_size: usize) -> Stake {
+    sample_size as Stake * config.get_total_stake() / Stake::from(config.validator_count)
 }
 
 impl HeadQuery {

@@ -26,7 +26,9 @@ fn choose_relay(context: &Context, range: Range<u32>, payload: PayloadId, respon
     }
     let config = context.config;
     // No transport takes a message that is much longer than a payload.
-    if range.clone().map(|index| config.get_stake(NodeId(index))).sum::<usize>() > config.get_data_shard_count() {
+    if range.clone().map(|index| config.count_owned_shards(NodeId(index))).sum::<usize>()
+        > config.get_data_shard_count()
+    {
         return None;
     }
     let get_wire_size = |index| Fragment { payload, index, data: Default::default() }.get_shard_wire_size(config);

@@ -3,7 +3,7 @@
 use crate::{ProposerRules, require};
 use slotsim_types::{
     Aggregate, Bid, Block, BlockRef, Config, Context, Digest, Header, Nanos, NodeId, ParentTotals, Proof, ProofClaim,
-    Signature, SigningDomain, Slot, SnapshotCertificate, Statement, StatementKind, VerificationHint,
+    Signature, SigningDomain, Slot, SnapshotCertificate, Stake, Statement, StatementKind, VerificationHint,
 };
 
 /// Verifies the signatures of one chain (B3).
@@ -71,7 +71,7 @@ pub enum CertificateRejection {
     WrongStatement { statement: Statement, expected: Statement },
     WrongSlot { slot: Slot, block_slot: Slot },
     UnknownSigner { validator_count: u32 },
-    NoQuorum { signer_stake: usize, quorum: usize },
+    NoQuorum { signer_stake: Stake, quorum: Stake },
     InvalidSignature { statement: Statement },
 }
 

@@ -1,7 +1,7 @@
 //! The protocol's samples of nodes. Most functions iterate over a random order, of which the caller takes a prefix. It is
 //! uniform unless its function says otherwise, and depends only on the seed and the arguments.
 
-use slotsim_types::{Bitmap, Config, NodeId, Permutation, Slot, derive_index};
+use slotsim_types::{Bitmap, Config, NodeId, Permutation, Slot, Stake, Stakes, derive_random, scale_random};
 use std::ops::Range;
 
 fn shuffle_validators(config: &Config, stream: &str, counters: &[u64]) -> impl Iterator<Item = NodeId> + use<> {
@@ -32,21 +32,40 @@ pub fn iter_shard_relays(config: &Config, slot: Slot, range: Range<u32>) -> impl
 
 /// F5, A1, A6: the other validators that `node` asks for a proof in `slot`, drawn by stake.
 pub fn iter_proof_sources(config: &Config, node: NodeId, slot: Slot) -> impl Iterator<Item = NodeId> {
-    let counters = [node.0.into(), slot.0];
-    let units = Permutation::new(config.seed, "proof source", &counters, config.get_total_stake() as u32).iter();
+    let (stream, counters) = ("proof source", [node.0.into(), slot.0]);
+    let key = derive_random(config.seed, stream, &counters);
+    let by_stake = config.stakes.as_ref().filter(|it| it.has_rounded_shards()).map(|it| shuffle_by_stake(it, key));
+    // If the shards are proportional to the stakes, a permutation of them gives the same distribution.
+    let shards =
+        by_stake.is_none().then(|| Permutation::new(config.seed, stream, &counters, config.get_shard_count() as u32));
     let mut drawn = Bitmap::default();
-    units.map(|unit| config.find_stake_owner(unit as usize)).filter(move |&source| {
-        let is_new = source != node && !drawn.contains(source);
-        drawn.insert(source);
-        is_new
+    let by_shard = shards.into_iter().flat_map(Permutation::iter).map(|index| config.find_shard_owner(index));
+    by_shard.chain(by_stake.into_iter().flatten()).filter(move |&source| source != node && drawn.insert(source))
+}
+
+/// Draws each validator in proportion to its stake among those that remain.
+fn shuffle_by_stake(stakes: &Stakes, key: u64) -> impl Iterator<Item = NodeId> {
+    let (mut remaining_stake, mut drawn_units) = (stakes.get_total(), Vec::<Range<Stake>>::new());
+    std::iter::from_fn(move || {
+        (remaining_stake > 0).then(|| {
+            let mut unit = scale_random(derive_random(key, "", &[drawn_units.len() as u64]), remaining_stake);
+            let mut index = 0;
+            while let Some(units) = drawn_units.get(index).filter(|units| units.start <= unit) {
+                (unit, index) = (unit + units.end - units.start, index + 1);
+            }
+            let validator = stakes.find_owner(unit);
+            drawn_units.insert(index, stakes.get_units(validator));
+            remaining_stake -= stakes.get_stake(validator);
+            validator
+        })
     })
 }
 
 /// F8: returns whether `validator` is one of the backup relays of `slot`. Each validator is drawn independently by its stake,
 /// so that there are at most `mean_count` on average.
 pub fn is_backup_relay(config: &Config, validator: NodeId, slot: Slot, mean_count: usize) -> bool {
-    let unit = derive_index(config.seed, "backup relay", &[validator.0.into(), slot.0], config.get_total_stake());
-    unit < mean_count * config.get_stake(validator)
+    let random = derive_random(config.seed, "backup relay", &[validator.0.into(), slot.0]);
+    scale_random(random, config.get_total_stake()) < mean_count as Stake * config.get_stake(validator)
 }
 
 /// The validators that every node asks to rebuild the payload of `slot`.

@@ -1,6 +1,6 @@
 //! S1 to S4: which validator proposes a slot.
 
-use slotsim_types::{Config, Header, NodeId, Slot, derive_index};
+use slotsim_types::{Config, Header, NodeId, Slot};
 
 /// The candidates of a slot under `skip-absent`. Each further one divides the slots lost to absent
 /// proposers by 3, and lets Byzantine proposers pass the role among themselves 1.5 times as long
@@ -60,5 +60,5 @@ impl ProposerRules for Config {
 }
 
 fn draw_proposer(config: &Config, counters: &[u64]) -> NodeId {
-    config.find_stake_owner(derive_index(config.seed, "proposer", counters, config.get_total_stake()))
+    config.draw_validator_by_stake("proposer", counters)
 }

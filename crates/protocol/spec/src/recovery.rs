@@ -1,7 +1,7 @@
 //! R1 to R4 and C6: what a node waits for after a start, because its disk may be stale or empty.
 
 use crate::signing::SigningState;
-use slotsim_types::{BlockRef, Config, SECOND, SafetyState, Slot, Statement, View};
+use slotsim_types::{BlockRef, Config, SECOND, SafetyState, Slot, Stake, Statement, View};
 
 /// R1: returns r, the last slot in which the node may have signed. The extra slot allows for a clock that lags.
 pub fn compute_restart_slot(clock_slot: Slot, stored_lease_slot: Slot) -> Slot {
@@ -25,7 +25,7 @@ pub fn find_recovery_slot(
     config: &Config,
     restart_slot: Slot,
     tip_slot: Slot,
-    observer_stakes: impl IntoIterator<Item = (Slot, usize)>,
+    observer_stakes: impl IntoIterator<Item = (Slot, Stake)>,
 ) -> Option<Slot> {
     if tip_slot > restart_slot {
         return Some(tip_slot);
@@ -49,15 +49,15 @@ pub fn get_head_sample_size(config: &Config) -> usize {
 }
 
 /// R3: returns whether two thirds of the sample's stake has responded. Those are Q if it has every validator.
-pub fn has_enough_heads(sample_stake: usize, response_stake: usize) -> bool {
+pub fn has_enough_heads(sample_stake: Stake, response_stake: Stake) -> bool {
     3 * response_stake >= 2 * sample_stake
 }
 
 /// R3: the second condition for being caught up, which reads no clock. Q validators have locked every tip that the node
 /// reported before its start, so one of Q later responses has a head that is at least as high.
 pub fn confirms_tip(
-    sample_stake: usize,
-    response_stake: usize,
+    sample_stake: Stake,
+    response_stake: Stake,
     highest_head_slot: Slot,
     visible_tip_slot: Slot,
 ) -> bool {

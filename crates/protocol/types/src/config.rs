@@ -32,7 +32,7 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "is_default")]
     pub observation_mode: ObservationMode,
     pub availability: Availability,
-    /// K of P1; `None` for W.
+    /// K of P1; `None` for the default.
     #[serde(default, skip_serializing_if = "is_default")]
     pub data_shard_count: Option<u32>,
     /// C of P1; `None` for 1.

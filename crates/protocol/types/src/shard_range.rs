@@ -54,7 +54,7 @@ mod tests {
                 let config = Config { shard_message_limit, ..Config::new_uniform(validator_count, 1) };
                 assert!(config.iter_shard_ranges().flatten().eq(0..validator_count));
                 assert!(config.iter_shard_ranges().count() <= config.get_shard_message_limit() as usize);
-                assert!(config.get_shard_range_length() as usize <= config.get_witness_threshold());
+                assert!(config.get_shard_range_length() as usize <= config.get_data_shard_count());
                 assert_eq!(config.has_shard_relays(), config.get_shard_range_length() > 1);
                 assert_eq!(config.find_shard_range(u32::MAX), None);
             }

@@ -4,7 +4,7 @@ use crate::replay::{find_completion_slot, have_equal_history, require_reproducib
 use anyhow::{Result, bail};
 use slotsim_input_log::{InputEntry, InputLog};
 use slotsim_results::{RunDirectory, SlotRow, Summary, replace_file};
-use slotsim_scenario::{FileCache, LATENCY_FILE, Scenario, WORKLOAD_FILE};
+use slotsim_scenario::{DATA_FILES, FileCache, Scenario};
 use slotsim_types::Slot;
 use slotsim_virtual::{ENGINE_NAME, RunOptions};
 use std::path::Path;
@@ -65,7 +65,7 @@ impl Fork {
         if !self.fault_commands.entries.is_empty() {
             self.fault_commands.write_directory(directory.get_path())?;
         }
-        for name in [WORKLOAD_FILE, LATENCY_FILE] {
+        for name in DATA_FILES {
             let (source_path, path) = (self.source.get_path().join(name), directory.get_path().join(name));
             match self.scenario.get_settings().data_files.iter().find(|file| file.name == name) {
                 Some(file) => replace_file(&path, &file.bytes)?,

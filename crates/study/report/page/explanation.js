@@ -60,11 +60,11 @@ function describeThresholds({ payload_deadline_ms, proof_threshold, proof_system
 }
 
 function describeVotes(row, { validator_count, total_stake, quorum, observation_deadline_ms }) {
-  const stakeNote = ` of ${formatNumber(total_stake)} units of stake, of which ${row.timely_stake_percent}% were timely`;
+  const stakeNote = `two thirds of the stake, of which ${row.timely_stake_percent}% were timely`;
   return (
     `${formatNumber(row.timely_count)} of ${formatNumber(validator_count)} validators were timely at the observation deadline of ` +
     `${formatMilliseconds(observation_deadline_ms)}. The block got ${formatCount(row.prevote_count, "prevote")} and ` +
-    `${formatCount(row.vote_count, "vote")}; a quorum is ${formatNumber(quorum)}${total_stake > validator_count ? stakeNote : ""}.`
+    `${formatCount(row.vote_count, "vote")}; a quorum is ${total_stake > validator_count ? stakeNote : formatNumber(quorum)}.`
   );
 }
 

@@ -4,6 +4,7 @@
 //! needs its condition here.
 
 use slotsim_results::{LossCause, Reason, RowOutcome, SlotRow, Stall, StallCause, Summary};
+use slotsim_types::Stake;
 use std::collections::BTreeMap;
 
 /// A builder that catches up during a slot misses that slot, and may miss the bid cutoff of the next.
@@ -39,9 +40,12 @@ struct Results<'a> {
 
 /// Returns the sizes of the quorums of the largest and of the smallest validators.
 fn count_quorum_members(summary: &Summary) -> [u64; 2] {
-    let mut stakes = summary.stakes.clone().unwrap_or(vec![1; summary.validator_count as usize]);
+    let mut stakes = match &summary.stakes {
+        Some(stakes) => stakes.iter().map(|stake| stake.amount).collect(),
+        None => vec![1; summary.validator_count as usize],
+    };
     stakes.sort_unstable();
-    let total_stake: u32 = stakes.iter().sum();
+    let total_stake: Stake = stakes.iter().sum();
     [(); 2].map(|()| {
         stakes.reverse();
         let mut stake = 0;

@@ -258,9 +258,9 @@ impl Verifier {
         let keys: Vec<_> =
             (0..self.bls_keys.len()).filter(|&index| has_signed(index)).map(|index| &self.bls_keys[index]).collect();
         let stakes = self.genesis.list_stakes();
-        let stake: usize =
+        let stake: u128 =
             (0..self.bls_keys.len()).zip(&stakes).filter(|&(index, _)| has_signed(index)).map(|(_, stake)| stake).sum();
-        let quorum = (2 * stakes.iter().sum::<usize>()).div_ceil(3);
+        let quorum = (2 * stakes.iter().sum::<u128>()).div_ceil(3);
         ensure!(
             stake >= quorum,
             "the vote certificate has {} signers with a stake of {stake}; expected {quorum}",

@@ -9,7 +9,7 @@ use std::{
 };
 
 /// Version 1 has neither `custody_retention_slots` nor checkpoints. Before version 3, an acknowledged transfer was not durable.
-/// Version 4 adds `has_only_records`.
+/// Version 4 adds `has_only_records` and `shard_counts`, and has the stakes as strings.
 pub const FORMAT_VERSION: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +41,27 @@ pub struct Record {
     pub post_state: Digest,
 }
 
+/// In JSON it is a number or a decimal string.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "serde_json::Value", into = "String")]
+pub struct Stake(pub u128);
+
+impl TryFrom<serde_json::Value> for Stake {
+    type Error = String;
+
+    fn try_from(value: serde_json::Value) -> Result<Stake, String> {
+        let stake = value.as_u64().map(u128::from).or_else(|| value.as_str()?.parse().ok());
+        // Sums and products of such stakes cannot overflow.
+        stake.filter(|&stake| stake < 1 << 112).map(Stake).ok_or_else(|| format!("{value} is not a stake below 2^112"))
+    }
+}
+
+impl From<Stake> for String {
+    fn from(stake: Stake) -> String {
+        stake.0.to_string()
+    }
+}
+
 /// The fields of `/v1/genesis`, without the public keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
@@ -52,7 +73,10 @@ pub struct Genesis {
     pub slot_duration_ns: u64,
     pub chunk_bytes: u32,
     /// Without it, each validator has a stake of 1.
-    pub stakes: Option<Vec<u32>>,
+    pub stakes: Option<Vec<Stake>>,
+    /// Without it, each unit of stake is a shard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard_counts: Option<Vec<u32>>,
     /// A genesis without these two has the default code.
     pub data_shard_count: Option<u32>,
     pub custody_count: Option<u32>,
@@ -63,10 +87,17 @@ pub struct Genesis {
 }
 
 impl Genesis {
-    pub fn list_stakes(&self) -> Vec<usize> {
+    pub fn list_stakes(&self) -> Vec<u128> {
         match &self.stakes {
-            Some(stakes) => stakes.iter().map(|&stake| stake as usize).collect(),
+            Some(stakes) => stakes.iter().map(|stake| stake.0).collect(),
             None => vec![1; self.validator_count as usize],
+        }
+    }
+
+    pub fn list_shard_counts(&self) -> Vec<usize> {
+        match &self.shard_counts {
+            Some(counts) => counts.iter().map(|&count| count as usize).collect(),
+            None => self.list_stakes().into_iter().map(|stake| stake as usize).collect(),
         }
     }
 

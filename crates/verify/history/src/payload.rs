@@ -49,14 +49,26 @@ fn compute_root<'a>(tree: Tree, leaves: impl Iterator<Item = &'a [u8]>) -> [u8; 
 
 pub fn compute_commitment(genesis: &Genesis, slot: u64, payload: &[u8]) -> Result<Digest> {
     let chunks = payload.chunks(genesis.chunk_bytes.max(1) as usize).chain(payload.is_empty().then_some(payload));
-    let stakes = genesis.list_stakes();
-    let shard_count: usize = stakes.iter().sum();
+    let shard_counts = genesis.list_shard_counts();
+    let shard_count: usize = shard_counts.iter().sum();
     let original_count = genesis.data_shard_count.map_or(shard_count.div_ceil(3), |count| count as usize);
     let custody_count = genesis.custody_count.unwrap_or(1) as usize;
     ensure!(
         (1..=original_count).contains(&custody_count) && original_count <= shard_count,
         "the genesis has custody_count {custody_count}, data_shard_count {original_count} and validator_count {shard_count}"
     );
+    if genesis.stakes.is_some() {
+        // Any third of the stake then holds more than (3K - 3) / 3 shards.
+        let (stakes, min_count) = (genesis.list_stakes(), 3 * original_count as u128 - 2);
+        let total_stake: u128 = stakes.iter().sum();
+        let has_share = |(&stake, &count): (&u128, &usize)| {
+            (count as u128).saturating_mul(total_stake) >= stake.saturating_mul(min_count)
+        };
+        ensure!(
+            stakes.len() == shard_counts.len() && stakes.iter().zip(&shard_counts).all(has_share),
+            "the genesis has shard_counts with which a third of the stake may hold fewer than {original_count} shards"
+        );
+    }
     let shard_length = payload.len().div_ceil(original_count).max(1).next_multiple_of(64);
     let mut padded = payload.to_vec();
     padded.resize(original_count * shard_length, 0);
@@ -69,13 +81,13 @@ pub fn compute_commitment(genesis: &Genesis, slot: u64, payload: &[u8]) -> Resul
     let is_coprime = |step: &usize| num_integer::gcd(*step, shard_count) == 1;
     let step = (shard_count / custody_count..).find(is_coprime).expect("N + 1 is coprime to N");
     let mut end_index = 0;
-    let join_shards = |&stake: &usize| {
+    let join_shards = |&count: &usize| {
         let first_index = end_index;
-        end_index += stake;
-        let offsets = 0..(stake * custody_count).min(original_count);
+        end_index += count;
+        let offsets = 0..(count * custody_count).min(original_count);
         Vec::from_iter(offsets.map(|offset| shards[(first_index + offset * step) % shard_count])).concat()
     };
-    let leaves = Vec::from_iter(stakes.iter().map(join_shards));
+    let leaves = Vec::from_iter(shard_counts.iter().map(join_shards));
     let shard_root = compute_root(Tree::Shards, leaves.iter().map(Vec::as_slice));
     let (length, chunk_root) = ((payload.len() as u32).to_le_bytes(), compute_root(Tree::Chunks, chunks));
     Ok(hash_values("slotsim/payload", &[&slot.to_le_bytes(), &length, &chunk_root, &shard_root]))

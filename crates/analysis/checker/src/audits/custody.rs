@@ -12,7 +12,7 @@ use crate::{
 };
 use slotsim_recording::{BatchDetails, CustodyAudit, Entry};
 use slotsim_state::{ChunkedVec, Saveable};
-use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, NodeId, PayloadId, Slot, Stake};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An audit that is at most this many slots after its batch has read the disks of that batch.
@@ -21,7 +21,7 @@ const MAX_TIMELY_AUDIT_SLOTS: u64 = 3;
 #[derive(Default, Saveable)]
 pub struct CustodyAuditor {
     /// Indexed by slot: the stake of the holders of its payload when it was saved. Without that audit: those at its next one, and 0 until then.
-    holder_stakes: ChunkedVec<u32>,
+    holder_stakes: ChunkedVec<Stake>,
     /// The unrepaired validators, by the first slot for which they are not known to hold their shard.
     cursors: BTreeMap<Slot, Bitmap>,
     /// For each of the latest batches, the validators that repaired their shard of each slot.
@@ -60,7 +60,7 @@ impl CustodyAuditor {
         match entry {
             Entry::Payload(audit) => {
                 self.holder_stakes.extend((self.holder_stakes.len() as u64..audit.slot.0).map(|_| 0));
-                self.holder_stakes.push(checker.run.config.sum_stake(&audit.holders) as u32);
+                self.holder_stakes.push(checker.run.config.sum_stake(&audit.holders));
             }
             Entry::ShardWrites(writes) => self.shard_writers = Some(writes.writers.clone()),
             Entry::Repairs(repairs) => self.add_repairs(checker, repairs.clone()),
@@ -206,10 +206,10 @@ impl CustodyAuditor {
     ) -> Vec<(Slot, Bitmap)> {
         // A validator reports only the lowest slot of the shards that it found lost.
         let first_damaged_slot = shard_slots.first().copied().filter(|_| losses.is_empty()).unwrap_or(Slot(1));
-        let unrepaired_stake: usize =
+        let unrepaired_stake: Stake =
             self.cursors.values().map(|validators| checker.run.config.sum_stake(validators)).sum();
         let is_endangered = |payload: &PayloadId| {
-            let holder_stake = self.holder_stakes.get(payload.slot.0 as usize).copied().unwrap_or(0) as usize;
+            let holder_stake = self.holder_stakes.get(payload.slot.0 as usize).copied().unwrap_or(0);
             (holder_stake < checker.run.holder_threshold + unrepaired_stake || shard_slots.contains(&payload.slot))
                 && !checker.availability.lost_slots.contains(&payload.slot)
         };
@@ -234,7 +234,7 @@ impl CustodyAuditor {
                                 .witness_threshold
                                 .min((checker.run.quorum + 1).saturating_sub(checker.run.holder_threshold))
                     }
-                    Some(&count) => (count as usize) < checker.run.holder_threshold + unrepaired_stake,
+                    Some(&count) => count < checker.run.holder_threshold + unrepaired_stake,
                 };
                 // If the batch has ended the custody, a timely audit may not find the shards either.
                 let end_slot = payload.slot + checker.run.config.custody_retention_slots.unwrap_or_default();
@@ -246,7 +246,7 @@ impl CustodyAuditor {
                 continue;
             }
             if let Some(count @ 0) = self.holder_stakes.get_mut(payload.slot.0 as usize) {
-                *count = checker.run.config.sum_stake(&holders) as u32;
+                *count = checker.run.config.sum_stake(&holders);
             }
             if !checker.run.config.can_rebuild(&holders) {
                 lost_payloads.push((payload.slot, holders));

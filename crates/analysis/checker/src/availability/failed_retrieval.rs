@@ -6,7 +6,7 @@
 use crate::run_history::RunHistory;
 use slotsim_recording::{DownlinkExcess, RetrievalAudit, ShardWrites};
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, NodeId, Slot};
+use slotsim_types::{Bitmap, NodeId, Slot, Stake};
 
 /// Under message loss, the answers to one round of requests must reach W at this many standard deviations below their mean.
 const ANSWER_DEVIATION_COUNT: f64 = 3.0;
@@ -77,24 +77,25 @@ impl AuditedFailure {
 
     /// Returns `None` if the node could not reach enough holders.
     pub fn describe_violation(&self, run: &RunHistory) -> Option<String> {
-        let answers =
-            self.holders.iter().map(|&(holder, probability)| (run.config.get_stake(holder) as f64, probability));
-        let mean: f64 = answers.clone().map(|(stake, probability)| stake * probability).sum();
-        let variance: f64 = answers.map(|(stake, probability)| stake * stake * probability * (1.0 - probability)).sum();
-        let reachable_stake = (mean - ANSWER_DEVIATION_COUNT * variance.sqrt()) as usize;
+        let count_shards = |holder| run.config.count_owned_shards(holder);
+        let answers = self.holders.iter().map(|&(holder, probability)| (count_shards(holder) as f64, probability));
+        let mean: f64 = answers.clone().map(|(count, probability)| count * probability).sum();
+        let variance: f64 = answers.map(|(count, probability)| count * count * probability * (1.0 - probability)).sum();
+        let reachable_count = (mean - ANSWER_DEVIATION_COUNT * variance.sqrt()) as usize;
         let lossless_holders = self.holders.iter().filter(|(_, chance)| *chance == 1.0);
         let holders: Bitmap = self.holders.iter().map(|&(holder, _)| holder).collect();
-        let intact_non_holder_stake = run.config.sum_stake(&self.intact_validators.subtract(&holders));
-        let absent_stake = run.config.get_total_stake() - reachable_stake - intact_non_holder_stake;
-        let (threshold, third) = (run.holder_threshold, run.config.get_total_stake() / 3);
+        let intact_non_holder_count = run.config.sum_owned_shards(&self.intact_validators.subtract(&holders));
+        let absent_count = run.config.get_shard_count() - reachable_count - intact_non_holder_count;
+        let threshold = run.config.get_owned_shard_threshold();
+        let third = run.config.get_total_stake() / 3;
         let unit = if run.config.stakes.is_some() { "shards" } else { "holders" };
-        let circumstance = if reachable_stake >= threshold {
-            format!("although it could reach {reachable_stake} {unit} and needed {threshold}")
+        let circumstance = if reachable_count >= threshold {
+            format!("although it could reach {reachable_count} {unit} and needed {threshold}")
         } else if run.config.can_rebuild(&lossless_holders.map(|&(holder, _)| holder).collect()) {
             format!("although it could reach {} distinct shards", run.config.get_data_shard_count())
-        } else if threshold + third > run.quorum && absent_stake <= third {
+        } else if run.holder_threshold + third > run.quorum && absent_count as Stake <= third {
             // The promise covers a third, also if the settings do not.
-            format!("with {absent_stake} validators down or faulty, which this coding_rate does not tolerate")
+            format!("with {absent_count} validators down or faulty, which this coding_rate does not tolerate")
         } else {
             return None;
         };

@@ -13,7 +13,7 @@ use slotsim_recording::{
     CustodyAudit, DownlinkExcess, EngineReport, PayloadAudit, RetrievalAudit, ShardWrites, SlotBatch,
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, PayloadId, Slot};
+use slotsim_types::{Bitmap, PayloadId, Slot, Stake};
 use std::collections::{BTreeMap, BTreeSet};
 
 const FINAL_HOLDINGS: &str = "final_holdings";
@@ -239,7 +239,8 @@ impl AvailabilityChecker {
 
     /// Records that the shards of `holders`, which cannot rebuild it, were all that remained of the payload of `slot`.
     fn add_lost_payload(&mut self, run: &RunHistory, slot: Slot, holders: &Bitmap, occasion: Occasion) {
-        let (holder_count, required_count) = (run.config.sum_stake(holders), run.holder_threshold);
+        let holder_count = run.config.sum_owned_shards(holders);
+        let required_count = run.config.get_owned_shard_threshold();
         let unread_nodes = self.unread_disks.get(&slot).unwrap_or(&run.timeline.unobserved);
         let is_unread = |node| run.timeline.unobserved.contains(node) && unread_nodes.contains(node);
         let unread_count = run.timeline.count_validators(|node, _| is_unread(node) && !holders.contains(node));
@@ -271,8 +272,9 @@ pub fn describe_missing_shards(validators: &Bitmap) -> String {
 }
 
 /// Returns whether K shards remain without any `down_count` of the honest `holders`, which are fewer than H + `down_count`.
-fn can_rebuild_after_outage(run: &RunHistory, holders: &Bitmap, down_count: usize) -> bool {
+fn can_rebuild_after_outage(run: &RunHistory, holders: &Bitmap, down_count: Stake) -> bool {
     let honest_holders = holders.subtract(&run.timeline.byzantine.validators);
     run.config.get_custody_count() > 1
-        && count_shards_after_outage(&run.config, &honest_holders, down_count) >= run.config.get_data_shard_count()
+        && count_shards_after_outage(&run.config, &honest_holders, down_count as usize)
+            >= run.config.get_data_shard_count()
 }

@@ -229,7 +229,7 @@ impl RealPayload {
     }
 
     /// Like [`Self::encode`], but inverts the upper half of the shards' bytes before it commits to them. It inverts at least
-    /// the shards of the last validator, whose stake can exceed the shards that it holds.
+    /// the shards of the last validator, which can own more shards than it holds.
     pub fn miscode(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, bytes: Vec<u8>) -> RealPayload {
         let mut payload = RealPayload::encode(config, code, slot, bytes.clone());
         let RealPayload { config, id, chunk_tree, shard_tree, shards, .. } = &mut payload;

@@ -164,7 +164,7 @@ fn combines_partial_aggregates_and_rejects_malformed_signatures() {
 fn any_w_shards_rebuild_every_payload_size() {
     for validator_count in [1, 2, 3, 4, 5, 6, 7, 64, 100] {
         let config = Config::new_uniform(validator_count, 1);
-        let threshold = config.get_witness_threshold();
+        let threshold = config.get_data_shard_count();
         for_each_backend(&config, |backend| {
             for length in [0, 1, 64, 65, 9_000, 65_536, 65_537, 200_000] {
                 let encoded = build_payload(backend, &config, length);
@@ -337,7 +337,7 @@ fn miscoded_fragments_verify_and_no_subset_rebuilds() {
             assert!(backend.encode_payload(&payload).is_none());
             let shards: Vec<_> = config.iter_validators().map(|validator| miscoded.get_shard(validator)).collect();
             assert!(shards.iter().all(|shard| backend.verify_shard(shard)));
-            for subset in shards.windows(config.get_witness_threshold()) {
+            for subset in shards.windows(config.get_data_shard_count()) {
                 assert!(backend.rebuild_payload(payload.id, subset).is_none());
             }
         });

@@ -179,7 +179,7 @@ fn receipts_change_neither_the_page_count_nor_the_coded_length_of_a_snapshot() {
             let snapshot = SnapshotPage::join_pages(&Vec::from_iter(pages.iter().map(|page| &page.data)));
             let coded = backend.encode_snapshot(Slot(2), &state.get_root(), &snapshot).unwrap();
             assert_eq!(coded.get_id().length, SNAPSHOT_BYTES);
-            let holders = (0..validator_count).rev().take(config.get_witness_threshold());
+            let holders = (0..validator_count).rev().take(config.get_data_shard_count());
             let shards: Vec<_> = holders.map(|index| coded.get_shard(NodeId(index))).collect();
             assert!(shards.iter().all(|shard| backend.verify_shard(shard)));
             let rebuilt = backend.rebuild_payload(coded.get_id(), &shards).unwrap();

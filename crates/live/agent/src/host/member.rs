@@ -326,7 +326,8 @@ fn run_host(
         loop {
             sleep(POLL_INTERVAL);
             if let Err(error) = tracked_directory.track_path() {
-                break events.send(AgentEvent::Failed(error));
+                _ = events.send(AgentEvent::Failed(error));
+                break;
             }
         }
     });

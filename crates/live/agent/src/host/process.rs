@@ -260,7 +260,7 @@ fn forward_signals(events: Sender<AgentEvent>) -> Result<()> {
         SIGTERM => AgentEvent::HandoverRequested,
         _ => AgentEvent::StopRequested,
     };
-    thread::spawn(move || signals.forever().try_for_each(|signal| events.send(convert_signal(signal))));
+    thread::spawn(move || signals.forever().all(|signal| events.send(convert_signal(signal)).is_ok()));
     Ok(())
 }
 
@@ -278,7 +278,7 @@ fn forward_ready_lines(events: Sender<AgentEvent>) -> Result<io::PipeWriter> {
     thread::spawn(move || {
         let lines = BufReader::new(reader).lines().map_while(Result::ok);
         let mut ids = lines.filter_map(|line| line.strip_prefix(READY_PREFIX)?.parse().ok());
-        ids.try_for_each(|id| events.send(AgentEvent::Listening(NodeId(id))))
+        ids.all(|id| events.send(AgentEvent::Listening(NodeId(id))).is_ok())
     });
     Ok(writer)
 }

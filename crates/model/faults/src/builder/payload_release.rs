@@ -112,23 +112,22 @@ impl PayloadRelease {
 /// Returns the most validators that together hold at most `shard_count` coded shards. Validators sample only `parent_signers`,
 /// so those come first. If each validator holds several shards, a run of the shard cycle serves the most validators.
 fn choose_holders(config: &Config, slot: Slot, shard_count: usize, parent_signers: Option<&Bitmap>) -> Bitmap {
-    let total_count = config.get_total_stake();
+    let total_count = config.get_shard_count();
     let first_index = derive_index(config.seed, "released shards", &[slot.0], total_count);
-    let mut holders = Vec::from_iter(
-        config.iter_shard_cycle(first_index as u32).map(|index| config.find_stake_owner(index as usize)),
-    );
+    let mut holders =
+        Vec::from_iter(config.iter_shard_cycle(first_index as u32).map(|index| config.find_shard_owner(index)));
     if let Some(signers) = parent_signers.filter(|_| config.get_custody_count() == 1) {
         holders.sort_by_key(|&holder| !signers.contains(holder));
     }
-    let max_stake = if shard_count < total_count {
+    let max_count = if shard_count < total_count {
         (shard_count + 1).saturating_sub(config.get_custody_count())
     } else {
         total_count
     };
-    let (mut chosen, mut remaining_stake) = (Bitmap::default(), max_stake);
+    let (mut chosen, mut remaining_count) = (Bitmap::default(), max_count);
     for holder in holders {
-        if config.get_stake(holder) <= remaining_stake && chosen.insert(holder) {
-            remaining_stake -= config.get_stake(holder);
+        if config.count_owned_shards(holder) <= remaining_count && chosen.insert(holder) {
+            remaining_count -= config.count_owned_shards(holder);
         }
     }
     chosen

@@ -18,7 +18,7 @@ impl Fault for WithholdShards {
             return Ok(WithholdShards { released_count: resolver.config.get_data_shard_count() - 1 });
         };
         let (share, shard_count) =
-            (check_range(SHARE.name, share, Share::ZERO..=Share::ONE)?, resolver.config.get_total_stake());
+            (check_range(SHARE.name, share, Share::ZERO..=Share::ONE)?, resolver.config.get_shard_count());
         Ok(WithholdShards { released_count: shard_count - (share.as_f64() * shard_count as f64).round() as usize })
     }
 

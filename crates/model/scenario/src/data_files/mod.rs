@@ -6,6 +6,7 @@ mod footer;
 mod labels;
 mod latency;
 mod numbers;
+mod stakes;
 mod statistics;
 mod table;
 mod workload;
@@ -48,9 +49,20 @@ impl Settings {
 /// The names of the copies in a run directory.
 pub const WORKLOAD_FILE: &str = "workload.csv";
 pub const LATENCY_FILE: &str = "latency.csv";
+pub const STAKE_FILE: &str = "stakes.csv";
+pub const DATA_FILES: [&str; 3] = [WORKLOAD_FILE, LATENCY_FILE, STAKE_FILE];
 
-/// Replaces `workload.file` and `network.latency_file`, which are relative to `directory`, by their data.
+/// Replaces `validators.stake_file`, `workload.file` and `network.latency_file`, which are relative to `directory`, by their data.
 pub(crate) fn embed_data_files(settings: &mut Settings, directory: &Path, files: &FileCache) -> SettingResult {
+    if let Some(source) = settings.validators.stake_file.take() {
+        let (bytes, (stakes, description)) =
+            read_data_file(files, "validators.stake_file", &directory.join(&source), stakes::read_stake_file)?;
+        if settings.validators.stake.is_none() {
+            settings.validators.count = stakes.len() as u32;
+        }
+        settings.validators.stakes = stakes;
+        settings.data_files.push(DataFile { name: STAKE_FILE, bytes, description: format!("{source}: {description}") });
+    }
     if let Some(source) = settings.workload.file.take() {
         let parse_text = |text: &str| workload::read_workload_file(text, settings.payload.max_size);
         let (bytes, (rows, description)) =

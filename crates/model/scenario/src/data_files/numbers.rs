@@ -47,12 +47,21 @@ impl NumberFormat {
             Some(number) if (0.0..=max_value).contains(&number) => return Ok(number),
             Some(_) => format!("{cell} is out of range; expected 0 to {max_value} {unit}"),
             None if cell.is_empty() => "the cell is empty".into(),
-            None => format!("`{cell}` is not a number such as 1234{}5", self.decimal_separator),
+            None => self.describe_invalid_cell(cell),
         };
         Err(DataError::new(row.line, format!("{name}: {cause}")))
     }
 
+    pub fn describe_invalid_cell(self, cell: &str) -> String {
+        format!("`{cell}` is not a number such as 1234{}5", self.decimal_separator)
+    }
+
     fn parse_number(self, text: &str) -> Option<f64> {
+        self.convert_to_plain(text)?.parse().ok()
+    }
+
+    /// Returns `text` with a decimal point and without thousands separators, if it is a finite number.
+    pub fn convert_to_plain(self, text: &str) -> Option<String> {
         let is_separator = |character| character == self.group_separator || GROUP_SEPARATORS.contains(&character);
         let (integer, fraction) = text.split_at(text.find(self.decimal_separator).unwrap_or(text.len()));
         if let Some((first_group, other_groups)) = integer.split_once(is_separator) {
@@ -62,6 +71,6 @@ impl NumberFormat {
             }
         }
         let plain_text = integer.replace(is_separator, "") + &fraction.replacen(self.decimal_separator, ".", 1);
-        plain_text.parse().ok().filter(|number: &f64| number.is_finite())
+        plain_text.parse().is_ok_and(f64::is_finite).then_some(plain_text)
     }
 }

@@ -13,7 +13,7 @@ const EXPECTED_BLOCKS: [(i64, u32, u64); 3] =
     [(660_050_000, 1_200_000, 45_000_000), (81_000_000, 64_000, 1_250_000), (710_000_000, 950, 9000)];
 
 /// Loads the scenario `text` from a directory in which `data.csv` has `contents`, and which is then deleted.
-fn load_with_file(text: &str, contents: impl AsRef<[u8]>, assignments: &[&str]) -> Result<Scenario, ScenarioError> {
+pub fn load_with_file(text: &str, contents: impl AsRef<[u8]>, assignments: &[&str]) -> Result<Scenario, ScenarioError> {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("data.csv"), contents).unwrap();
     std::fs::write(directory.path().join("study.toml"), text).unwrap();
@@ -21,7 +21,7 @@ fn load_with_file(text: &str, contents: impl AsRef<[u8]>, assignments: &[&str]) 
 }
 
 #[track_caller]
-fn assert_refused(text: &str, contents: impl AsRef<[u8]>, expected: &str) {
+pub fn assert_refused(text: &str, contents: impl AsRef<[u8]>, expected: &str) {
     let message = load_with_file(text, contents, &[]).map(|_| ()).unwrap_err().to_string();
     assert!(message.contains("study.toml:1: ") && message.contains(expected), "{message}");
 }

@@ -11,7 +11,7 @@ use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Attestation, Bitmap, Block, Context, Event, Fragment, Message, NodeId, Output, PayloadId, PayloadPart,
     Read, ReadPurpose, RepairMessage, ShardPart, Slot, SnapshotCertificate, SnapshotCustody, SnapshotPage,
-    SnapshotWrite, Work, Write,
+    SnapshotWrite, Stake, Work, Write,
 };
 use std::sync::Arc;
 
@@ -195,7 +195,10 @@ impl SnapshotCustodian {
             && follower.certified_snapshot_slot.0 / interval == tip_slot.0 / interval;
         let (answer_stake, batch_size) = match config.custody_retention_slots {
             Some(_) => (config.get_witness_threshold(), (validator_count / QUERY_SLOT_COUNT).max(MIN_QUERY_BATCH_SIZE)),
-            None => (SHORT_QUERY_SIZE as usize * config.get_total_stake() / validator_count as usize, SHORT_QUERY_SIZE),
+            None => (
+                Stake::from(SHORT_QUERY_SIZE) * config.get_total_stake() / Stake::from(validator_count),
+                SHORT_QUERY_SIZE,
+            ),
         };
         let is_first_interval = context.get_slot().0 < interval && config.custody_retention_slots.is_none();
         if is_latest

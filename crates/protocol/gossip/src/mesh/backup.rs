@@ -11,7 +11,8 @@ use crate::{Topic, router::Entry};
 use slotsim_spec::draws;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Config, Context, GossipMessage, GossipMode, GossipTimer, Message, Nanos, NodeId, NodeTime, PayloadId, Slot, Timer,
+    Config, Context, GossipMessage, GossipMode, GossipTimer, Message, Nanos, NodeId, NodeTime, PayloadId, Slot, Stake,
+    Timer,
 };
 
 /// The mean number of backup relays, unless the publisher's uplink is too slow.
@@ -24,7 +25,7 @@ const UPLOAD_TIME_DIVISOR: i64 = 8;
 const IDLE_TIME_DIVISOR: i64 = 4;
 
 /// A validator is served without a draw if it has the stake of one relay divided by this.
-const LARGE_RELAY_FACTOR: usize = 3;
+const LARGE_RELAY_FACTOR: Stake = 3;
 
 #[derive(Saveable)]
 struct Publication {
@@ -124,7 +125,7 @@ impl BackupRelays {
                 let max_count = (config.get_delay_bound() / delivery_time).min(MAX_RELAY_COUNT);
                 // Few validators are this large, and each can make the block a no-op, so they do not depend on the draw.
                 let is_large =
-                    LARGE_RELAY_FACTOR * max_count as usize * config.get_stake(from) >= config.get_total_stake();
+                    LARGE_RELAY_FACTOR * max_count as Stake * config.get_stake(from) >= config.get_total_stake();
                 let max_count = if is_large { MAX_RELAY_COUNT } else { max_count };
                 if context.now < self.topic.get_deadline(config, assembly.id.slot)
                     && is_backup_relay(config, &assembly.id, context.node, from, max_count)

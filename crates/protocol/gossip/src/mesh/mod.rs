@@ -213,12 +213,12 @@ impl Mesh {
         self.sample_count += 1;
         let counters = [context.node.0.into(), context.get_slot().0, self.sample_count];
         let key = derive_random(context.config.seed, stream, &counters);
-        let get_weight = |node| match &context.config.stakes {
-            Some(stakes) if context.config.is_builder(node) => stakes.get_median(),
-            _ => context.config.get_stake(node).max(1),
-        };
         indices.sort_by_cached_key(|&index| {
-            derive_random(key, "", &[index as u64]) / get_weight(self.peers[index].node) as u64
+            let (random, node) = (derive_random(key, "", &[index as u64]), self.peers[index].node);
+            let Some(stakes) = &context.config.stakes else { return random };
+            let weight = if context.config.is_builder(node) { stakes.get_median() } else { stakes.get_stake(node) };
+            // The bits of positive numbers have their order.
+            (random as f64 / weight as f64).to_bits()
         });
         indices.truncate(count);
         indices

@@ -2,7 +2,7 @@
 //! follows its frozen view.
 
 use super::{Ballot, VotingRule, frozen_only::FrozenOnly};
-use slotsim_types::{Aggregate, Config, NodeId, Permutation, Slot, View};
+use slotsim_types::{Aggregate, Config, NodeId, Permutation, Slot, Stake, View};
 
 pub struct Committee;
 
@@ -11,12 +11,12 @@ impl VotingRule for Committee {
         FrozenOnly.accepts_outcome(ballot)
     }
 
-    fn get_evidence_threshold(&self, config: &Config, view: View) -> Option<usize> {
+    fn get_evidence_threshold(&self, config: &Config, view: View) -> Option<Stake> {
         let (size, threshold) = (config.voting_rule.committee_size, config.voting_rule.committee_threshold);
         Some(match view {
             View::Timely => threshold,
             View::Late => size - threshold + 1,
-        } as usize)
+        } as Stake)
     }
 
     fn observes_on_demand(&self, _config: &Config) -> bool {
@@ -30,12 +30,13 @@ impl VotingRule for Committee {
         draw_committee(config, block_slot)(&validator)
     }
 
-    fn count_observers(&self, config: &Config, observations: &Aggregate) -> usize {
+    fn count_observers(&self, config: &Config, observations: &Aggregate) -> Stake {
         let (signers, block_slot) = (&observations.signers, observations.statement.block.slot);
-        match config.stakes {
+        let seat_count = match config.stakes {
             Some(_) => iter_seat_owners(config, block_slot).filter(|&owner| signers.contains(owner)).count(),
             None => signers.iter().filter(draw_committee(config, block_slot)).count(),
-        }
+        };
+        seat_count as Stake
     }
 }
 
@@ -45,8 +46,8 @@ fn draw_committee(config: &Config, block_slot: Slot) -> impl Fn(&NodeId) -> bool
     move |&node| config.is_validator(node) && ranks.get_item(node.0) < config.voting_rule.committee_size
 }
 
-/// With unequal stakes the seats are a uniform sample of the units of stake, so a validator can have several.
+/// With unequal stakes each seat is an independent draw by stake, so a validator can have several.
 fn iter_seat_owners(config: &Config, block_slot: Slot) -> impl Iterator<Item = NodeId> {
-    let units = Permutation::new(config.seed, "committee", &[block_slot.0], config.get_total_stake() as u32).iter();
-    units.take(config.voting_rule.committee_size as usize).map(|unit| config.find_stake_owner(unit as usize))
+    let seats = 0..u64::from(config.voting_rule.committee_size);
+    seats.map(move |seat| config.draw_validator_by_stake("committee", &[block_slot.0, seat]))
 }

@@ -11,7 +11,7 @@ mod view_merge_unsigned;
 pub use parameter::{Parameter, Unit};
 
 use crate::{arrivals::Arrivals, require, signing::PrevoteRejection};
-use slotsim_types::{Aggregate, BlockRef, Config, NodeId, ObservationMode, Slot, View};
+use slotsim_types::{Aggregate, BlockRef, Config, NodeId, ObservationMode, Slot, Stake, View};
 use std::sync::Arc;
 
 const RULES: &[(&str, &dyn VotingRule)] = &[
@@ -68,13 +68,13 @@ pub trait VotingRule: Send + Sync {
             && !arrivals.misses_payload_deadline(config)
     }
 
-    /// Returns how many observations of `view` are evidence; `None` if the rule has no evidence.
-    fn get_evidence_threshold(&self, _config: &Config, _view: View) -> Option<usize> {
+    /// Returns the stake, or the seats, whose observations of `view` are evidence; `None` if the rule has no evidence.
+    fn get_evidence_threshold(&self, _config: &Config, _view: View) -> Option<Stake> {
         None
     }
 
-    /// Returns how many `timely` observations leave too few validators for `late` evidence.
-    fn get_conclusive_threshold(&self, config: &Config) -> Option<usize> {
+    /// Returns the stake, or the seats, whose `timely` observations leave too few for `late` evidence.
+    fn get_conclusive_threshold(&self, config: &Config) -> Option<Stake> {
         self.get_evidence_threshold(config, View::Timely)
     }
 
@@ -89,7 +89,7 @@ pub trait VotingRule: Send + Sync {
     }
 
     /// Returns the stake, or the committee seats, of the signers of `observations` for which [`Self::is_observer`] holds.
-    fn count_observers(&self, config: &Config, observations: &Aggregate) -> usize {
+    fn count_observers(&self, config: &Config, observations: &Aggregate) -> Stake {
         config.sum_stake(&observations.signers)
     }
 }

@@ -50,7 +50,7 @@ pub struct Parameter {
 pub enum Unit {
     /// Nanoseconds, up to the slot length.
     Time,
-    /// A number of validators, up to all. With unequal stakes, it is a number of units of stake.
+    /// A number of validators, up to all. With unequal stakes, it is an amount of stake, whose total must fit an `i64`.
     Validators,
 }
 
@@ -58,7 +58,7 @@ impl Unit {
     pub fn get_maximum(self, config: &Config) -> i64 {
         match self {
             Unit::Time => config.timing.slot_duration,
-            Unit::Validators => config.get_total_stake() as i64,
+            Unit::Validators => config.get_total_stake().try_into().unwrap_or(i64::MAX),
         }
     }
 }
@@ -66,7 +66,7 @@ impl Unit {
 impl Parameter {
     /// Returns the scenario's value or the default, in `unit`. A share is rounded down.
     pub fn get_value(&self, config: &Config) -> i64 {
-        let default = self.unit.get_maximum(config) * i64::from(self.default_percent) / 100;
+        let default = (i128::from(self.unit.get_maximum(config)) * i128::from(self.default_percent) / 100) as i64;
         config.voting_rule.parameters.get(self.name).copied().unwrap_or(default)
     }
 }

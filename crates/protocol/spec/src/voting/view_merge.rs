@@ -1,7 +1,7 @@
 //! `view-merge`: the outcome must match the frozen view, or the block must carry evidence for it.
 
 use super::{Ballot, VotingRule};
-use slotsim_types::{Config, View};
+use slotsim_types::{Config, Stake, View};
 
 pub struct ViewMerge;
 
@@ -10,14 +10,14 @@ impl VotingRule for ViewMerge {
         ballot.claimed_view == ballot.own_view
     }
 
-    fn get_evidence_threshold(&self, config: &Config, view: View) -> Option<usize> {
+    fn get_evidence_threshold(&self, config: &Config, view: View) -> Option<Stake> {
         Some(match view {
             View::Timely => config.get_witness_threshold(),
             View::Late => config.get_total_stake() - config.get_quorum() + 1,
         })
     }
 
-    fn get_conclusive_threshold(&self, config: &Config) -> Option<usize> {
+    fn get_conclusive_threshold(&self, config: &Config) -> Option<Stake> {
         Some(config.get_quorum())
     }
 }

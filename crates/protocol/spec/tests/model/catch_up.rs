@@ -2,7 +2,7 @@
 
 use crate::{SAFETY, find_violation};
 use slotsim_spec::recovery;
-use slotsim_types::{Config, Slot};
+use slotsim_types::{Config, Slot, Stake};
 use stateright::{Model, Property};
 
 const VALIDATOR_COUNT: usize = 4;
@@ -47,7 +47,12 @@ impl State {
         let (response_count, highest_head_slot) = (heads.clone().count(), heads.max().unwrap_or_default());
         self.restart_slot.is_none_or(|restart_slot| {
             recovery::is_caught_up(restart_slot, self.tip_slot)
-                && recovery::confirms_tip(VALIDATOR_COUNT, response_count, highest_head_slot, self.tip_slot)
+                && recovery::confirms_tip(
+                    VALIDATOR_COUNT as Stake,
+                    response_count as Stake,
+                    highest_head_slot,
+                    self.tip_slot,
+                )
         })
     }
 }
@@ -62,7 +67,8 @@ impl Model for CatchUp {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         if state.certified_slot.0 < SLOT_COUNT {
-            let quorums = (0..1u8 << VALIDATOR_COUNT).filter(|set| set.count_ones() as usize >= self.0.get_quorum());
+            let quorums =
+                (0..1u8 << VALIDATOR_COUNT).filter(|set| set.count_ones() as usize >= self.0.get_quorum() as usize);
             actions.extend(quorums.map(|voters| Action::Certify { voters }));
         }
         let slots = (0..=state.certified_slot.0).map(Slot);

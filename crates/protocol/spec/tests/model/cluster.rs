@@ -9,8 +9,8 @@ use slotsim_spec::signing::{self, Proposal, SigningState};
 use slotsim_spec::voting::{self, Ballot, VotingRule};
 use slotsim_spec::{blocks, recovery, stalls, views::Arrivals};
 use slotsim_types::{
-    Aggregate, BlockRef, BlsSignature, Config, Digest, NodeId, ProofSystem, ProofSystems, SafetyState, Slot, Statement,
-    StatementKind, View,
+    Aggregate, BlockRef, BlsSignature, Config, Digest, NodeId, ProofSystem, ProofSystems, SafetyState, Slot, Stake,
+    Statement, StatementKind, View,
 };
 use stateright::{Model, Property};
 
@@ -165,7 +165,7 @@ impl Cluster {
     }
 
     fn is_quorum(&self, honest_signers: IndexSet) -> bool {
-        honest_signers.count_ones() as usize + self.count_byzantine() >= self.config.get_quorum()
+        honest_signers.count_ones() as usize + self.count_byzantine() >= self.config.get_quorum() as usize
     }
 
     fn is_evidence(&self, block: BlockRef, view: View, honest_count: usize) -> bool {
@@ -204,9 +204,9 @@ impl Cluster {
             (state.blocks[index - 1].reference.slot == slot, Violation::TwoCertifiedBlocksInSlot),
             (ancestors >> state.tip_index & 1 == 0, Violation::ConflictWithSavedChain),
             (is_proven && !is_on_time, Violation::LateProofAccepted),
-            (!is_proven && kept_count >= config.get_quorum(), Violation::TimelyProofDropped),
+            (!is_proven && kept_count >= config.get_quorum() as usize, Violation::TimelyProofDropped),
             (
-                is_proven && (shard_holders.count_ones() as usize) < config.get_holder_threshold(),
+                is_proven && (shard_holders.count_ones() as usize) < config.get_holder_threshold() as usize,
                 Violation::TooFewShards,
             ),
         ]
@@ -254,7 +254,7 @@ impl Cluster {
         (validator.signing.voted_slot, validator.signing.safety.lease_slot) = Default::default();
         validator.voted_blocks |= 1 << block_index;
         let voters = state.validators.iter().filter(|validator| validator.voted_blocks >> block_index & 1 == 1);
-        if voters.count() + self.count_byzantine() >= self.config.get_quorum() {
+        if voters.count() + self.count_byzantine() >= self.config.get_quorum() as usize {
             state.blocks[block_index].is_saved_late |= block_index > state.tip_index;
             state.tip_index = state.tip_index.max(block_index);
             if state.blocks[block_index..].iter().any(|later| later.ancestors >> block_index & 1 == 0) {
@@ -314,7 +314,7 @@ impl Cluster {
         };
         let observer_count = state.validators.iter().filter(is_counted).count();
         let recovery_slot =
-            recovery::find_recovery_slot(&self.config, restart_slot, tip.slot, [(slot, observer_count)])?;
+            recovery::find_recovery_slot(&self.config, restart_slot, tip.slot, [(slot, observer_count as Stake)])?;
         state.validators[index].signing.finish_recovery(Some(restart_slot), recovery_slot, head);
         state.validators[index].restart_slot = None;
         Some(())

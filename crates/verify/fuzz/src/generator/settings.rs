@@ -2,7 +2,7 @@
 
 use super::{random::Random, validator_sets::TargetOrder};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::Digest;
+use slotsim_types::{Digest, Stake};
 
 const STANDARD_SLOT_MS: u64 = 1200;
 const WEAKER_RULE_PERCENT: u64 = 50;
@@ -19,7 +19,7 @@ const STABLE_ECONOMICS: &str = "value_volatility = \"0%\"\ndecision_time = \"20%
 
 pub struct Settings {
     pub validators: Vec<u32>,
-    pub stakes: Vec<usize>,
+    pub stakes: Vec<Stake>,
     pub target_order: TargetOrder,
     pub builders: Vec<u32>,
     /// Some builders are rational, and often withhold their proofs.
@@ -147,9 +147,23 @@ impl Settings {
             if has_stakes { stake_random.choose_item(&[[1, 1, 2], [2, 3, 4], [1, 2, 9]]) } else { [1; 3] };
         // A few validators then hold most of the stake.
         let is_skewed = has_stakes && random.fork("skewed stakes").draw_boolean(25);
-        let stake_values: &[usize] = if is_skewed { &[1, 1, 1, 1, 1, 1, 1, 2, 2, 30] } else { &stake_values };
-        let stakes = Vec::from_iter((0..validator_count).map(|_| stake_random.choose_item(stake_values)));
-        let stake_key = if has_stakes { format!("stakes = {stakes:?}\n") } else { String::new() };
+        let stake_values: &[Stake] = if is_skewed { &[1, 1, 1, 1, 1, 1, 1, 2, 2, 30] } else { &stake_values };
+        let mut stakes = Vec::from_iter((0..validator_count).map(|_| stake_random.choose_item(stake_values)));
+        let mut unit_random = random.fork("stake unit");
+        let stake_key = if has_stakes && unit_random.draw_boolean(40) {
+            // As in a real list, the stakes have no common factor, and some are far below one shard.
+            let (unit, dust_percent) =
+                (unit_random.choose_item(&[1_000_000_000, 1 << 80]), unit_random.choose_item(&[0, 40]));
+            for stake in &mut stakes {
+                let base_stake = if unit_random.draw_boolean(dust_percent) { 0 } else { *stake * unit };
+                *stake = base_stake + Stake::from(unit_random.draw_integer(1..=3));
+            }
+            format!("stakes = {:?}\n", Vec::from_iter(stakes.iter().map(Stake::to_string)))
+        } else if has_stakes {
+            format!("stakes = {stakes:?}\n")
+        } else {
+            String::new()
+        };
         let tables = format!(
             r#"
 [validators]
@@ -206,7 +220,7 @@ work_time_factor = {work_time_factor:?}
         let scenario =
             Scenario::parse("case", &scenario_text, &Overrides::default(), &slotsim_core::voting::list_rule_names());
         let config = scenario.expect("drawn settings are valid").create_config(Digest::default());
-        // The fault model counts the units to which large stakes are rounded.
+        // Equal stakes count as 1 each.
         let stakes = Vec::from_iter(config.iter_validators().map(|validator| config.get_stake(validator)));
         let target_order = TargetOrder::draw(&mut random.fork("target order"), &config, &stakes);
         Settings {
@@ -229,20 +243,20 @@ work_time_factor = {work_time_factor:?}
     }
 
     /// Returns W - 1: the most stake that may be Byzantine or have lost its disks.
-    pub fn get_max_faulty_stake(&self) -> usize {
+    pub fn get_max_faulty_stake(&self) -> Stake {
         self.sum_stakes(&self.validators).div_ceil(3) - 1
     }
 
     /// Returns N - Q: the most stake that may be absent while the other validators make progress.
-    pub fn get_max_down_stake(&self) -> usize {
+    pub fn get_max_down_stake(&self) -> Stake {
         self.sum_stakes(&self.validators) / 3
     }
 
-    pub fn sum_stakes(&self, validators: &[u32]) -> usize {
+    pub fn sum_stakes(&self, validators: &[u32]) -> Stake {
         validators.iter().map(|&index| self.stakes[index as usize]).sum()
     }
 
-    pub fn has_validator_within(&self, max_stake: usize) -> bool {
+    pub fn has_validator_within(&self, max_stake: Stake) -> bool {
         self.stakes.iter().any(|&stake| stake <= max_stake)
     }
 

@@ -1,7 +1,7 @@
 //! Chooses sets of validators by their stake, so that faults reach the limits of the fault model.
 
 use super::{Schedule, random::Random};
-use slotsim_types::Config;
+use slotsim_types::{Config, Stake};
 use std::cmp::Reverse;
 
 /// The order in which the faults of a case choose their validators.
@@ -15,7 +15,7 @@ pub struct TargetOrder {
 impl TargetOrder {
     pub const RANDOM: TargetOrder = TargetOrder { selector: "random", validators: None };
 
-    pub fn draw(random: &mut Random, config: &Config, stakes: &[usize]) -> TargetOrder {
+    pub fn draw(random: &mut Random, config: &Config, stakes: &[Stake]) -> TargetOrder {
         let mut validators = Vec::from_iter(0..stakes.len() as u32);
         let selector = match random.draw_integer(1..=100) {
             1..=20 => {
@@ -35,7 +35,7 @@ impl TargetOrder {
 
 impl Schedule<'_> {
     /// Returns `candidates` that hold at most `max_stake`, in increasing order. No further one fits that limit.
-    pub(super) fn choose_by_stake(&mut self, candidates: &[u32], max_stake: usize) -> Vec<u32> {
+    pub(super) fn choose_by_stake(&mut self, candidates: &[u32], max_stake: Stake) -> Vec<u32> {
         let settings = self.settings;
         let (mut chosen, mut remaining) = match &settings.target_order.validators {
             None => (candidates.to_vec(), Vec::new()),
@@ -54,7 +54,7 @@ impl Schedule<'_> {
     }
 
     /// Adds validators to `subset` for as long as it holds at most `max_stake`.
-    pub(super) fn extend_subset(&mut self, subset: &[u32], max_stake: usize) -> Vec<u32> {
+    pub(super) fn extend_subset(&mut self, subset: &[u32], max_stake: Stake) -> Vec<u32> {
         let others = self.settings.list_other_validators(subset);
         let mut extended =
             [subset, &self.choose_by_stake(&others, max_stake - self.settings.sum_stakes(subset))].concat();

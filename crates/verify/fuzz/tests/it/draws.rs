@@ -18,13 +18,18 @@ fn seeds_cover_large_networks_stake_limits_fastest_validators_and_strategies() {
     assert!(count_cases(&is_byzantine_set_changing) >= 5);
     let has_over_a_third_of_validators_at_stake_limit = |case: &toml::Table| {
         let Some(stakes) = case["validators"].get("stakes") else { return false };
-        let stakes: Vec<usize> = stakes.clone().try_into().unwrap();
+        let Ok(stakes) = stakes.clone().try_into::<Vec<usize>>() else { return false };
         list_validator_sets(case, "crash").iter().any(|indices| {
             let stake: usize = indices.iter().map(|&index| stakes[index]).sum();
             stake == stakes.iter().sum::<usize>() / 3 && 3 * indices.len() > stakes.len()
         })
     };
     assert!(count_cases(&has_over_a_third_of_validators_at_stake_limit) >= 20);
+    let has_stake_beyond_64_bits = |case: &toml::Table| {
+        let stakes = case["validators"].get("stakes").and_then(toml::Value::as_array);
+        stakes.into_iter().flatten().any(|stake| stake.as_str().is_some_and(|digits| digits.len() > 20))
+    };
+    assert!(count_cases(&has_stake_beyond_64_bits) >= 20);
 }
 
 /// Returns the validators of each fault of `kind` that lists their indices.

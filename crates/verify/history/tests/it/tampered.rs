@@ -59,6 +59,7 @@ fn create_history() -> Vec<Entry> {
         slot_duration_ns: SLOT_US * 1000,
         chunk_bytes: 65_536,
         stakes: None,
+        shard_counts: None,
         data_shard_count: None,
         custody_count: None,
         custody_retention_slots: None,

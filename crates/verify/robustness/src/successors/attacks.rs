@@ -90,7 +90,7 @@ pub const FAMILIES: [Family; 13] = [
 
 /// Returns every tenth of the validators, and the counts on both sides of W and Q.
 fn list_recipient_counts(config: &Config) -> Vec<usize> {
-    let (witness_threshold, quorum) = (config.get_witness_threshold(), config.get_quorum());
+    let (witness_threshold, quorum) = (config.get_witness_threshold() as usize, config.get_quorum() as usize);
     let tenths = (0..=10).map(|tenth| config.validator_count as usize * tenth / 10);
     tenths.chain([witness_threshold - 1, witness_threshold, quorum - 1, quorum]).collect()
 }
@@ -128,7 +128,7 @@ fn list_proof_releases(&Parameters { delay_ms, .. }: &Parameters) -> Vec<Attack>
 fn list_payload_releases(&Parameters { config, delay_ms }: &Parameters) -> Vec<Attack> {
     let releases = (DEADLINE_MS - 6 * delay_ms - 225..=DEADLINE_MS - delay_ms).step_by(6).chain([950, 1100, 1250]);
     let unserved = releases.map(|release_ms| Attack::new("withhold-payload", 0, &format_release(release_ms)));
-    let served = [1, config.get_witness_threshold(), config.get_quorum()]
+    let served = [1, config.get_witness_threshold() as usize, config.get_quorum() as usize]
         .map(|count| Attack::new("withhold-payload", count, ""));
     alternate_omissions(unserved.chain(served))
 }
@@ -143,7 +143,8 @@ fn list_large_proof_releases(&Parameters { config, delay_ms }: &Parameters) -> V
     let releases = (300 - 2 * delay_ms..=DEADLINE_MS).step_by(30);
     let unserved = releases.map(|release_ms| Attack::new("withhold-proof", 0, &format_release(release_ms)));
     let served = [1, config.validator_count as usize / 10].map(|count| Attack::new("withhold-proof", count, ""));
-    let splits = [config.get_witness_threshold(), config.get_quorum()].map(|count| create_split(count, delay_ms + 30));
+    let splits = [config.get_witness_threshold() as usize, config.get_quorum() as usize]
+        .map(|count| create_split(count, delay_ms + 30));
     alternate_omissions(unserved.chain(served).chain(splits))
 }
 

@@ -4,8 +4,9 @@ use crate::theory::scenarios::{run_on_uniform_network, run_scenario};
 use crate::theory::statistics::assert_frequency;
 use slotsim_results::{LossCause, Reason, RowOutcome};
 use slotsim_scenario::{Overrides, Scenario};
+use slotsim_spec::{ProposerRules, draws};
 use slotsim_types::{Aggregate, BlockRef, Digest, NodeId, Slot, View};
-use statrs::distribution::{DiscreteCDF, Hypergeometric};
+use statrs::distribution::{Binomial, DiscreteCDF};
 
 /// Validators 0 and 1 hold 30 and 10 of 100 units, and the other twelve 5 each.
 const STAKES: &str = "validators = { count = 14, stake = 5, stakes = [30, 10] }\nbuilders.count = 2";
@@ -41,6 +42,51 @@ fn finality_stalls_exactly_if_more_than_a_third_of_the_stake_is_down() {
 }
 
 #[test]
+fn one_wei_decides_whether_finality_stalls() {
+    // Validator 0 and the last six, which have 1 wei each, hold exactly a third or 1 wei more.
+    for (first_stake, has_blocks) in [("31999999999999999994", true), ("31999999999999999995", false)] {
+        let run = run_on_uniform_network(&format!(
+            "slots = 30\nvalidators = {{ count = 11, stakes = ['{first_stake}', 16e18, 16e18, 16e18, 16e18] }}
+             builders.count = 2\nfaults = [{{ kind = 'crash', validators = '0,5-10', slots = '5-20' }}]"
+        ));
+        assert_eq!(run.rows[4..20].iter().any(|row| row.block_id.is_some()), has_blocks, "{first_stake}");
+        let stakes = serde_json::to_value(&run.summary).unwrap()["stakes"].take();
+        assert_eq!([&stakes[0], &stakes[10]], [first_stake, "1"]);
+    }
+}
+
+#[test]
+fn draws_follow_stakes_that_exceed_64_bits() {
+    let text = "validators = { count = 40, stakes = ['5e30', '3e30', '2e30'] }";
+    let config =
+        Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap().create_config(Digest::default());
+    let slots = || (1..=20_000).map(Slot);
+    assert_frequency("proposer", slots().map(|slot| config.get_scheduled_proposer(slot) == NodeId(1)), 0.3);
+    assert_frequency("backup relay", slots().map(|slot| draws::is_backup_relay(&config, NodeId(2), slot, 2)), 0.4);
+    let list_sources = |slot| Vec::from_iter(draws::iter_proof_sources(&config, NodeId(7), slot).map(|node| node.0));
+    assert_frequency("proof sources", slots().map(|slot| list_sources(slot)[..3] == [1, 0, 2]), 0.3 * 5.0 / 7.0);
+    let mut sources = list_sources(Slot(1));
+    sources.sort_unstable();
+    assert_eq!(sources, Vec::from_iter((0..40).filter(|&index| index != 7)));
+}
+
+#[test]
+fn rounded_real_shards_serve_every_payload_with_a_third_of_the_stake_down() {
+    let summary = run_scenario(
+        "slots = 24\nbuilders.count = 2\npayload.size = '5kB'\nvirtual.real_backend = true
+         validators = { count = 12, stakes = ['20000000000000000003', '19999999999999999999', 20e18, 20e18, 20e18, 20e18] }
+         faults = [
+             { kind = 'crash', validators = '1-2', slots = '1-12' },
+             { kind = 'crash', validators = '3-4', slots = '14-24' },
+             { kind = 'crash', validators = '11', slots = '18', disk = 'empty' },
+         ]",
+    )
+    .summary;
+    assert_eq!((summary.lost_payload_count, summary.recovery_slots.unfinished_count), (0, 0));
+    assert!(summary.slots.outcomes.proven >= 8, "{summary}");
+}
+
+#[test]
 fn real_shards_of_a_third_of_the_stake_repair_a_lost_disk() {
     // The largest validator holds more than the K shards of a rebuild, and the others receive their shards through relays.
     let summary = run_scenario(
@@ -64,7 +110,7 @@ fn seats_of_a_committee_are_a_sample_of_the_stake() {
         let claim = Aggregate::new_genesis_certificate(BlockRef { slot: Slot(slot), ..BlockRef::default() });
         rule.meets_threshold(&config, &Aggregate { signers: [NodeId(0)].into_iter().collect(), ..claim }, View::Timely)
     };
-    assert_frequency("captured", (1..=20_000).map(decides_alone), Hypergeometric::new(100, 30, 10).unwrap().sf(4));
+    assert_frequency("captured", (1..=20_000).map(decides_alone), Binomial::new(0.3, 10).unwrap().sf(4));
 }
 
 #[test]

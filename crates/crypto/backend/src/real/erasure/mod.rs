@@ -37,12 +37,12 @@ impl ErasureCode {
 
     pub fn new(config: Arc<Config>) -> Result<ErasureCode, BackendError> {
         let original_count = config.get_data_shard_count();
-        let recovery_count = config.get_total_stake() - original_count;
+        let recovery_count = config.get_shard_count() - original_count;
         if original_count == 0 || (recovery_count > 0 && !ReedSolomonEncoder::supports(original_count, recovery_count))
         {
             return Err(BackendError::UnsupportedValidatorCount(config.validator_count));
         }
-        let stripe_width = (STRIPE_BYTES / config.get_total_stake() / 64).max(1) * 64;
+        let stripe_width = (STRIPE_BYTES / config.get_shard_count() / 64).max(1) * 64;
         Ok(ErasureCode { config, original_count, recovery_count, stripe_width })
     }
 

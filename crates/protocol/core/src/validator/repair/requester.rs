@@ -12,7 +12,7 @@ use crate::follower::Follower;
 use slotsim_state::Saveable;
 use slotsim_types::{
     Context, Fragment, InventoryQuery, Nanos, NodeId, NodeTime, PayloadId, RebuildStatus, RepairMessage, SegmentState,
-    Slot, Timer, derive_index, derive_random,
+    Slot, Timer, derive_index, derive_random, scale_random,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -307,8 +307,9 @@ fn is_vote_outstanding(follower: &Follower, slot: Slot) -> bool {
 fn draw_rebuilder(context: &Context, batch: Batch, attempt: u64) -> NodeId {
     let counters = [batch.0, attempt, if attempt < MAX_ATTEMPTS / 2 { 0 } else { context.get_slot().0 }];
     let (config, stream) = (context.config, derive_random(context.config.seed, "repair", &counters));
-    let candidates = (0..if attempt == 0 { FIRST_CANDIDATE_COUNT } else { 1 })
-        .map(|index| config.find_stake_owner(derive_index(stream, "candidate", &[index], config.get_total_stake())));
+    let candidates = (0..if attempt == 0 { FIRST_CANDIDATE_COUNT } else { 1 }).map(|index| {
+        config.find_stake_owner(scale_random(derive_random(stream, "candidate", &[index]), config.get_total_stake()))
+    });
     let fastest = candidates.max_by_key(|node| config.placements[node.as_usize()].uplink_bits_per_second);
     fastest.expect("there is a candidate")
 }

@@ -34,7 +34,7 @@ impl Third {
             Third::Random => derive_random(config.seed, "third", &[node.0.into()]),
             Third::Fastest => !config.placements[node.as_usize()].uplink_bits_per_second,
         });
-        validators.truncate(config.get_witness_threshold() - 1);
+        validators.truncate(config.get_witness_threshold() as usize - 1);
         validators
     }
 }
