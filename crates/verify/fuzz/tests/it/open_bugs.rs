@@ -27,7 +27,7 @@ fn honest_block_of_seed_5007166_is_proven() {
 
 /// See journal/bugs/protocol/one-late-member-vetoes-committee.md.
 #[test]
-#[should_panic(expected = "slot 16 is Noop (timely-proof-dropped)")]
+#[should_panic(expected = "slot 24 is Noop (timely-proof-dropped)")]
 fn honest_block_of_seed_4039535_is_proven() {
     assert_case_passes(include_str!("../cases/seed-4039535.toml"));
 }
