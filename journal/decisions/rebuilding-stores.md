@@ -1,5 +1,7 @@
 # Rebuilding stores outside the model
 
+[Regeneration](regeneration.md) has replaced the decoding from other stores. The catalog and the writer that this entry describes remain.
+
 ## Problem
 
 A replay must give a lost host's nodes exactly the disks that they had at the checkpoint. Their archives are too large for a checkpoint: 200 GB in the standard run.

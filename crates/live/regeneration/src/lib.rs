@@ -2,7 +2,7 @@
 //!
 //! Each host keeps a *catalog*: every distinct chain entry of its nodes, and which entries and shards each node holds in the
 //! model. A checkpoint includes it. A payload follows from that chain and the input log, so no other store is read.
-//! `docs/internals/regeneration.md` has the rules.
+//! `docs/concepts/repair.md` has the rules.
 //!
 //! - [`Regenerator`] runs in a host's agent. It keeps the catalog, answers reads, and restores the files in the background.
 //! - [`RegenerationClient`] connects a node's store, or the checker's audit, to it.
