@@ -6,8 +6,9 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 
-use crate::cluster::{Workspace, assert_output, wait_until};
+use crate::cluster::{Workspace, assert_output, erase_directory, has_threads, wait_until};
 use crate::hosts::{create_host_options, spawn_cluster};
+use crate::store_damage::OPTIONS;
 
 const BUILDER_INDICES: [usize; 2] = [7, 8];
 
@@ -160,4 +161,38 @@ fn downloads_and_transfers_change_no_model_column() {
     let [digest, expected_digest] =
         [workspace.open_run(), expected].map(|run| run.read_summary().unwrap().model_digest.unwrap());
     assert_eq!(digest, expected_digest);
+}
+
+#[test]
+fn payloads_with_transfers_and_a_snapshot_survive_the_loss_of_every_store() {
+    // The empty disks make the nodes read the regenerated chain, shards and snapshot.
+    let settings = r#"protocol.custody_retention_slots = 32
+faults = [{ kind = "crash", validators = "5-6", builders = "0-1", slots = "170-171", disk = "empty" }]"#;
+    let workspace = Workspace::new(185, settings);
+    let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS} --checkpoint-interval 100ms"));
+    // Under this retention, the second checkpoint begins by slot 160.
+    let mut path = String::new();
+    for (nonce, slot) in (0..).zip((5..=165).step_by(10)) {
+        run.hold_clock_at(slot);
+        workspace.wait_for_saved_slot(BUILDER_INDICES[0], slot - 3);
+        path = submit_transfer(&workspace, nonce);
+    }
+    let fetch_payloads =
+        || Vec::from_iter((140..160).map(|slot| workspace.fetch_bytes(0, &format!("/v1/slots/{slot}/payload"))));
+    let expected_payloads = fetch_payloads();
+    assert!(expected_payloads.iter().all(Option::is_some));
+    let endpoints = workspace.read_endpoints();
+    run.send_signal(Signal::SIGKILL);
+    run.wait_for_output();
+    wait_until("the nodes have ended", || endpoints.iter().all(|it| !has_threads(it.pid.unwrap())));
+    endpoints.iter().for_each(|it| erase_directory(&workspace.get_path("").join(&it.data_directory)));
+
+    let run = workspace.spawn("resume out");
+    run.hold_clock_at(169);
+    wait_for_transfer_status(&workspace, &path, "executed");
+    wait_until("the payloads are served", || fetch_payloads() == expected_payloads);
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
+    let counts = workspace.open_run().read_summary().unwrap().regenerated_shards;
+    assert!(counts.unplanned_failure > 0 && counts.store_damage == 0, "{counts:?}");
+    workspace.assert_promises_hold(&workspace.execute("check out"));
 }

@@ -44,7 +44,7 @@ fn fail_host_beside_damaged_stores(
 
 #[test]
 #[ignore = "needs many processes"]
-fn failover_rebuilds_stores_that_were_replaced_while_their_nodes_are_down() {
+fn failover_regenerates_stores_that_were_replaced_while_their_nodes_are_down() {
     // A complete copy would be no loss, so this one lacks its write-ahead logs.
     let replace_with_copy = |directory: &Path| {
         let copy = directory.with_extension("copy");
@@ -70,21 +70,34 @@ fn failover_rebuilds_stores_that_were_replaced_while_their_nodes_are_down() {
 
 #[test]
 #[ignore = "needs many processes"]
-fn failover_reads_the_shards_that_would_remain() {
+fn failover_from_a_checkpoint_survives_the_loss_of_most_stores() {
     let faults = "faults = [{ kind = 'pause', validators = '0-3', slots = '6-2000' }]";
     let (workspace, (options, _ports)) = (Workspace::new(2000, faults), create_host_options());
     let options = format!("{options} --failover-timeout 5s --host-timeout 15s {FREQUENT_CHECKPOINTS}");
-    let (run, [_hosts @ .., last_host]) = spawn_cluster(&workspace, &options);
+    let (_run, [_hosts @ .., last_host]) = spawn_cluster(&workspace, &options);
     wait_for_slot(&workspace, 9);
-    // A replay from a checkpoint before the commit of slot 1 needs no shard, so the failover would succeed.
+    // A replay from a checkpoint before the commit of slot 1 would need no old shard.
     wait_for_checkpoint(&workspace);
     for endpoint in &workspace.read_endpoints()[..4] {
         erase_directory(&workspace.get_path("").join(&endpoint.data_directory));
     }
     kill_process(last_host);
-    let expected_text = "no nodes were moved, because 2 shards of the payload of slot 1 would remain";
-    assert_output(&run.wait_for_output(), 3, expected_text);
-    assert!(!workspace.open_run().read_summary().unwrap().complete);
+    assert_paused_run_recovers(&workspace);
+    wait_until("a payload is served", || workspace.fetch_bytes(0, "/v1/slots/1/payload").is_some());
+}
+
+/// Waits for the failover, ends the pause, and asserts that every validator serves the records from before.
+fn assert_paused_run_recovers(workspace: &Workspace) {
+    workspace.wait_for_saved_slot(6, 3);
+    let records = workspace.fetch_json(6, "/v1/slots?limit=3").unwrap();
+    let read_plan = || fs::read_to_string(workspace.get_path("out/plan.json")).unwrap();
+    wait_until("the move is committed", || read_plan().contains("from_host"));
+    assert_output(&workspace.execute("fault out pause --end"), 0, "accepted");
+    for index in 0..7 {
+        workspace.wait_for_saved_slot(index, 15);
+        assert_eq!(workspace.fetch_json(index, "/v1/slots?limit=3").unwrap(), records);
+    }
+    assert!(!workspace.open_run().read_rows().unwrap().iter().any(|row| row.is_marked()));
 }
 
 /// A replay from genesis needs no store.
@@ -92,16 +105,7 @@ fn failover_reads_the_shards_that_would_remain() {
 #[ignore = "needs many processes"]
 fn failover_before_the_first_checkpoint_survives_the_loss_of_most_stores() {
     fail_host_beside_damaged_stores("pause", 4, "--checkpoint-interval 1h", erase_directory, |workspace, _run| {
-        workspace.wait_for_saved_slot(6, 3);
-        let records = workspace.fetch_json(6, "/v1/slots?limit=3").unwrap();
-        let read_plan = || fs::read_to_string(workspace.get_path("out/plan.json")).unwrap();
-        wait_until("the move is committed", || read_plan().contains("from_host"));
-        assert_output(&workspace.execute("fault out pause --end"), 0, "accepted");
-        for index in 0..7 {
-            workspace.wait_for_saved_slot(index, 15);
-            assert_eq!(workspace.fetch_json(index, "/v1/slots?limit=3").unwrap(), records);
-        }
-        assert!(!workspace.open_run().read_rows().unwrap().iter().any(|row| row.is_marked()));
+        assert_paused_run_recovers(workspace)
     });
 }
 

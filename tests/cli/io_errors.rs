@@ -6,6 +6,9 @@ use std::os::unix::fs::{FileExt, symlink};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use slotsim_results::FailureKind;
+use slotsim_store::ArchiveFiles;
+use slotsim_types::Slot;
 
 use crate::cluster::{Workspace, assert_output, get_text, wait_until};
 use crate::hosts::{create_host_options, spawn_cluster};
@@ -75,7 +78,7 @@ fn unreadable_checkpoint_is_kept_for_the_next_resume() {
 }
 
 #[test]
-fn final_audit_on_several_hosts_finds_a_payload_whose_shards_are_all_damaged() {
+fn payload_whose_shards_are_all_damaged_before_the_final_audit_on_several_hosts_is_regenerated() {
     const DAMAGED_SLOT: u64 = 3;
     /// No validator's periodic scrub takes a step in this slot.
     const FINAL_SLOT: u64 = 15;
@@ -92,11 +95,21 @@ fn final_audit_on_several_hosts_finds_a_payload_whose_shards_are_all_damaged() {
             file.write_all_at(&vec![0; file.metadata().unwrap().len() as usize], 0).unwrap();
         }
     }
-    let output = run.wait_for_output();
-    // A delayed step of a scrub may find the damage first. That stops the run, or a replay writes the shards again.
-    match output.status.code() {
-        Some(0) => assert!(workspace.read_generation() > 1, "{}", get_text(&output)),
-        Some(3) => assert_output(&output, 3, "cannot be rebuilt"),
-        _ => assert_output(&output, 1, "payload lost"),
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
+    assert!(
+        workspace
+            .open_run()
+            .read_summary()
+            .unwrap()
+            .unplanned_failures
+            .iter()
+            .any(|it| it.kind == FailureKind::StoreDamage)
+    );
+    let config = workspace.open_run().read_config().unwrap();
+    for (node, endpoint) in config.iter_validators().zip(&workspace.read_endpoints()) {
+        wait_until("the host has restored the shard", || {
+            let mut files = ArchiveFiles::open(&endpoint.data_directory, config.clone().into(), node);
+            files.read_shard_index(&[Slot(DAMAGED_SLOT)]).unwrap() == [true]
+        });
     }
 }

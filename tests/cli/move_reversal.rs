@@ -151,7 +151,7 @@ fn check_rebuild_after_restart(is_store_deleted: bool, is_journal_kept: bool) {
     assert_loss_counts(&workspace, run, expected_loss_counts);
 }
 
-/// The limit is 2 validators. The first step of the join moves validator 2.
+/// The limit is 2 validators. The first step of the join moves validators 2 and 5.
 #[test]
 #[ignore = "needs many processes"]
 fn store_whose_rebuild_was_pending_does_not_count_beside_two_lost_stores() {
@@ -169,7 +169,7 @@ fn store_whose_rebuild_was_pending_does_not_count_beside_two_lost_stores() {
     wait_until("the store lacks only its rebuild", || read_json(&workspace, &stamp_path)["is_unrepaired"] == false);
     let row_count = count_rows(&workspace);
     wait_until("further slots are checked", || count_rows(&workspace) > row_count + 10);
-    assert_eq!(read_json(&workspace, "disks/host-2/hosts/2/state.json")["unrepaired_nodes"], serde_json::json!([2]));
+    assert_eq!(read_json(&workspace, "disks/host-2/hosts/2/state.json")["unrepaired_nodes"], serde_json::json!([2, 5]));
 
     hold_replay(&workspace);
     kill(Pid::from_raw(workspace.read_pid(8).unwrap()), Signal::SIGKILL).unwrap();

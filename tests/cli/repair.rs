@@ -11,7 +11,7 @@ use slotsim_store::list_checkpoint_times;
 use slotsim_types::{NodeId, ProtocolTime, SECOND};
 
 use crate::cluster::{Workspace, assert_output, erase_directory, get_parent_pid, get_text, reserve_cores, wait_until};
-use crate::resume::{read_files, read_json};
+use crate::resume::read_json;
 
 #[test]
 fn erasing_each_disk_once_the_previous_validator_is_ready_loses_no_payload() {
@@ -95,7 +95,7 @@ fn shards_that_five_running_validators_lose_before_the_first_checkpoint_are_repl
     let _run = workspace.spawn("run small.toml --output out --checkpoint-interval 1h --set timing.slot=100ms");
     workspace.wait_for_saved_slot(0, 10);
     let expected = workspace.fetch_bytes(0, "/v1/slots/2").unwrap();
-    // The agent must not rebuild one store from the others before they are damaged too.
+    // The agent must find all stores damaged at once.
     let agent_pid = Pid::from_raw(get_parent_pid(workspace.read_pid(0).unwrap()));
     kill(agent_pid, Signal::SIGSTOP).unwrap();
     for (name, index) in
@@ -115,16 +115,15 @@ fn shards_that_five_running_validators_lose_before_the_first_checkpoint_are_repl
 }
 
 #[test]
-fn five_erased_data_directories_leave_too_few_shards_for_a_replay_from_a_checkpoint() {
+fn five_erased_data_directories_are_regenerated_for_a_replay_from_a_checkpoint() {
     // A store keeps the times of the complete checkpoint and of later ones.
     let workspace = erase_five_stores("--checkpoint-interval 100ms", |workspace| {
         let times = list_checkpoint_times(&workspace.get_path("out/nodes/validator-0/data")).unwrap();
         times.into_iter().min() >= Some(ProtocolTime::from_nanos(2 * SECOND))
     });
-    let expected_files = read_files(&workspace.get_path("out/nodes"));
-    let expected = "2 shards of the payload of slot 1 would remain, and 3 are required";
-    assert_output(&workspace.execute("resume out"), 2, expected);
-    assert!(read_files(&workspace.get_path("out/nodes")) == expected_files, "the refusal has changed a node's file");
+    workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
+    assert!(workspace.open_run().read_summary().unwrap().regenerated_shards.unplanned_failure >= 5);
+    workspace.assert_promises_hold(&workspace.execute("check out"));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use crate::{
     archive::Archive, coded_snapshots::delete_snapshot_files, error::Result, state::State, table_kind::TableKind,
 };
 use slotsim_machine::DiskDamage;
-use slotsim_types::{Slot, WorkingSet};
+use slotsim_types::{ChainSegment, Slot, WorkingSet};
 
 /// What a fault has removed from the state, and has yet to remove from the archive.
 pub(crate) struct Removal {
@@ -13,6 +13,15 @@ pub(crate) struct Removal {
     old_snapshot_slot: Slot,
     tip_slot: Slot,
     lost_slots: Vec<Slot>,
+}
+
+/// Returns the tip after a truncation to `max_slot`. As on a virtual disk, it has the prevote certificate in its child's header.
+fn find_earlier_tip(archive: &mut Archive, max_slot: Slot) -> Result<Option<ChainSegment>> {
+    let Some(mut tip) = archive.chain.find_tip(max_slot)? else { return Ok(None) };
+    if let Some(child) = archive.chain.get_next_block(tip.blocks[0].slot)? {
+        tip.prevote_certificate = child.block.parent_certificate.clone();
+    }
+    Ok(Some(tip))
 }
 
 impl Removal {
@@ -25,7 +34,8 @@ impl Removal {
         (old_tip_slot, old_snapshot_slot): (Slot, Slot),
     ) -> Result<Removal> {
         if let Some(max_tip_slot) = damage.get_max_tip_slot(old_tip_slot) {
-            let tip = archive.chain.find_tip(state.get_tip_slot().min(max_tip_slot))?;
+            let is_tip_kept = state.get_tip_slot() <= max_tip_slot;
+            let tip = if is_tip_kept { state.working_set.tip.take() } else { find_earlier_tip(archive, max_tip_slot)? };
             state.working_set = WorkingSet { tip, safety: state.working_set.safety, ..WorkingSet::default() };
         }
         damage.apply_to_working_set(&mut state.working_set);

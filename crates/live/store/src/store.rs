@@ -319,7 +319,14 @@ impl Store {
             Read::Shard(payload) => payload,
             Read::Chain { after_slot, limit } => {
                 let reader = Reader { layout: layout.clone(), ..self.get_reader() };
-                return reader.read_segment(after_slot, limit, tip_slot).map(ReadResult::Chain);
+                let mut segment = reader.read_segment(after_slot, limit, tip_slot)?;
+                // After a truncation, the tip has another certificate than its entry.
+                if let Some((segment, tip)) = segment.as_mut().zip(self.state.working_set.tip.as_ref())
+                    && segment.blocks.last().is_some_and(|block| block.slot == tip_slot)
+                {
+                    segment.prevote_certificate = tip.prevote_certificate.clone();
+                }
+                return Ok(ReadResult::Chain(segment));
             }
         };
         let (mut archive, is_match) = (Archive::new(layout), |shard: &Fragment| shard.payload == payload);

@@ -1,6 +1,7 @@
 //! Stores that start from a state, and have their old blocks and shards only by regeneration.
 
 use crate::cluster::{Cluster, SETTINGS, Settings, complete_read, count_shards};
+use crate::common::create_commit;
 use slotsim_regeneration::{RegenerationCounts, StateSource};
 use slotsim_store::{DiskFault, Store, apply_disk_fault};
 use slotsim_types::*;
@@ -93,4 +94,28 @@ fn read_starts_from_the_nearest_correct_state_of_the_source() {
         assert_eq!(*slots.lock().unwrap(), expected_slots);
         assert!(segment.regenerators[0].get_step_count() <= max_step_count);
     }
+}
+
+/// A virtual disk keeps no other certificate of an old block, and the node's next block contains it.
+#[test]
+fn tip_after_a_truncation_has_the_prevote_certificate_of_its_former_child() {
+    let (mut cluster, node) = (Cluster::start(SETTINGS), NodeId(0));
+    let (store, chain) = (cluster.stores.get_mut(&node).unwrap(), &cluster.chain[..6]);
+    for entry in chain {
+        let Write::Commit(mut segment) = create_commit(&cluster.config, std::slice::from_ref(&entry.block)) else {
+            unreachable!()
+        };
+        Arc::make_mut(&mut segment.prevote_certificate).signers = (0..5).map(NodeId).collect();
+        store.append(Write::Commit(segment)).unwrap();
+    }
+    store.get_flusher().flush().unwrap();
+    let expected = chain[4].block.parent_certificate.clone();
+    cluster.stores.remove(&node);
+    let (directory, backup) = (cluster.get_directory(node), cluster.connect_backup(node).backup);
+    apply_disk_fault(&directory, &cluster.config, node, DiskFault::Stale { slot_count: 2 }, None, backup).unwrap();
+    cluster.open_store(node);
+    let tip = cluster.stores[&node].get_recovered().working_set.tip.unwrap();
+    assert_eq!(tip.prevote_certificate, expected);
+    let result = cluster.stores[&node].read(Read::Chain { after_slot: Slot(3), limit: 5 }).unwrap();
+    assert!(matches!(result, ReadResult::Chain(Some(segment)) if segment == tip));
 }
