@@ -69,7 +69,7 @@ pub const ENGINE_NAME: &str = "virtual";
 pub struct RunOptions<'a> {
     /// `None` chooses by the node count and the available cores.
     pub thread_count: Option<usize>,
-    /// Called on the calling thread after every slot.
+    /// Called on the calling thread after every slot, or after every segment while the run has segments.
     pub on_progress: Option<&'a mut dyn FnMut(RunProgress)>,
     /// Called with the description of each long pilot of [`calibrate_bids`] before it starts, and with its next slot every 10 s.
     pub on_long_pilot: Option<&'a mut dyn FnMut(String)>,

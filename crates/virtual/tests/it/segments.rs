@@ -57,7 +57,7 @@ fn interrupted_and_resumed_segments_write_the_files_of_a_sequential_run() {
     let on_progress = &mut |progress: RunProgress| first_slot = first_slot.min(progress.slot.0);
     let options = RunOptions { on_progress: Some(on_progress), ..create_options(THREAD_COUNT) };
     let summary = resume(&parallel, options).unwrap().summary;
-    assert!((1000..=1100).contains(&first_slot), "resumed at slot {first_slot}");
+    assert_eq!(first_slot, 1080 + 127, "expected the end of the segment after the checkpoint of slot 1080");
     let [accepted_count, rejected_count] = get_segment_counts(&summary);
     assert!(accepted_count >= 60 && rejected_count <= 2, "{accepted_count} accepted, {rejected_count} rejected");
 
