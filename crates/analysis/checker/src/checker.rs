@@ -20,6 +20,9 @@ use std::{collections::VecDeque, sync::Arc};
 /// A slot is final this many slots after the one in which it was saved, so that its verdict and its row include late reports.
 const FINALIZATION_DELAY_SLOTS: u64 = 3;
 
+/// Bounds the search for a node whose result another can share.
+const MAX_COMPARED_NODE_COUNT: usize = 8;
+
 /// Checks the five promises on the entries of a recording.
 ///
 /// For an [`Entry::Batch`], call [`Self::begin_batch`], [`Self::apply_actions`] and [`Self::finalize_slots`]. The metrics read
@@ -201,22 +204,38 @@ impl Checker {
         self.apply_availability_outputs();
     }
 
-    /// No node's actions depend on those of another node in the same batch.
+    /// No node's actions depend on those of another node in the same batch. Nodes with equal states and histories therefore get equal
+    /// states, and only the first of them is checked unless its result concerns it alone.
     fn apply_histories(&mut self, batch: &SlotBatch) {
-        let (run, has_equivocation) =
-            (&mut self.run, batch.faults.iter_kinds().any(|kind| matches!(kind, "equivocate" | "fork")));
-        for history in &batch.histories {
+        let has_equivocation = batch.faults.iter_kinds().any(|kind| matches!(kind, "equivocate" | "fork"));
+        // The latest nodes that were checked, each with its earlier states and its history if those decide its result.
+        let mut checked_nodes = VecDeque::new();
+        for (history_index, history) in batch.histories.iter().enumerate() {
             for node in history.nodes.iter() {
-                let role = run.timeline.get_role(node, has_equivocation);
-                for action in history.action_indices.iter().map(|&index| &batch.actions[index as usize]) {
-                    self.agreement.check_action(run, node, role, action);
-                    self.order.check_action(run, node, role, action);
-                    self.recovery.check_action(run, node, role, action);
-                    run.timeline.apply_action(node, role, action);
+                let (index, role) = (node.as_usize(), self.run.timeline.get_role(node, has_equivocation));
+                let (states, signing_histories) = (&mut self.run.timeline.nodes, &mut self.agreement.signing_histories);
+                let key =
+                    Some((history_index, states.get_value_id(index), signing_histories.get_value_id(index), role));
+                if let Some(&(source_index, _)) = checked_nodes.iter().find(|(_, known_key)| *known_key == key) {
+                    states.share_value(index, source_index);
+                    signing_histories.share_value(index, source_index);
+                    continue;
                 }
+                let mut is_specific = false;
+                for action in history.action_indices.iter().map(|&index| &batch.actions[index as usize]) {
+                    is_specific |= self.agreement.check_action(&self.run, node, role, action);
+                    is_specific |= self.order.check_action(&self.run, node, role, action);
+                    is_specific |= self.recovery.check_action(&self.run, node, role, action);
+                    self.run.timeline.apply_action(node, role, action);
+                }
+                let source_indices = checked_nodes.iter().map(|&(source_index, _)| source_index);
+                self.run.timeline.nodes.share_equal_value(index, source_indices.clone());
+                self.agreement.signing_histories.share_equal_value(index, source_indices);
+                checked_nodes.truncate(MAX_COMPARED_NODE_COUNT - 1);
+                checked_nodes.push_front((index, key.filter(|_| !is_specific)));
             }
         }
-        run.timeline.end_actions(batch);
+        self.run.timeline.end_actions(batch);
     }
 
     /// Appends `blocks`, from the disk of `node`, if they extend the tip and `certificate` commits the last.

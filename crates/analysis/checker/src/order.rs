@@ -68,11 +68,15 @@ impl OrderChecker {
         self.result.add_examined("node_records", record_count);
     }
 
-    /// Call before the timeline applies `action`.
+    /// See [`crate::agreement::AgreementChecker::check_action`].
     #[inline]
-    pub(crate) fn check_action(&mut self, run: &RunHistory, node: NodeId, role: NodeRole, action: &Action) {
+    pub(crate) fn check_action(&mut self, run: &RunHistory, node: NodeId, role: NodeRole, action: &Action) -> bool {
         match *action {
-            Action::Saved(ref record) if role.is_honest => self.check_record_order(run, node, record.slot),
+            Action::Saved(ref record)
+                if role.is_honest && record.slot != run.timeline.nodes[node.as_usize()].saved_slot + 1 =>
+            {
+                self.add_unexpected_record(run, node, record.slot)
+            }
             Action::StartSlot { slot, is_replayed } => self.check_start_slot(run, node, slot, is_replayed),
             Action::Started { saved_slot, .. } => {
                 self.record_start(run, node);
@@ -85,8 +89,9 @@ impl OrderChecker {
             {
                 self.check_caught_up_slot(run, node, saved_slot)
             }
-            _ => {}
+            _ => return false,
         }
+        true
     }
 
     /// Returns the last of `blocks`, from the disk of `node`, if they extend the chain's tip.
@@ -121,14 +126,14 @@ impl OrderChecker {
         }
     }
 
-    #[inline]
-    fn check_record_order(&mut self, run: &RunHistory, node: NodeId, slot: Slot) {
+    /// `slot` does not follow the previous record of `node`.
+    fn add_unexpected_record(&mut self, run: &RunHistory, node: NodeId, slot: Slot) {
         let previous_slot = run.timeline.nodes[node.as_usize()].saved_slot;
         if slot > previous_slot + 1 && run.timeline.nodes[node.as_usize()].is_unobserved {
             let (name, first_slot) = (run.describe_node(node), previous_slot + 1);
             let message = format!("no event log has the records of {name} from slot {first_slot} to {}", slot - 1);
             self.result.add_missing_data(first_slot, message);
-        } else if slot != previous_slot + 1 {
+        } else {
             let (kind, defect) =
                 if slot <= previous_slot { (ViolationKind::Rollback, "rollback") } else { (ViolationKind::Gap, "gap") };
             let message =

@@ -122,9 +122,9 @@ impl RecoveryChecker {
         self.max_shown_slots.get(&validator).copied().unwrap_or_default().max(run.timeline.current_slot + 1) + 1
     }
 
-    /// Call before the timeline applies `action`.
+    /// See [`crate::agreement::AgreementChecker::check_action`].
     #[inline]
-    pub(crate) fn check_action(&mut self, run: &RunHistory, node: NodeId, role: NodeRole, action: &Action) {
+    pub(crate) fn check_action(&mut self, run: &RunHistory, node: NodeId, role: NodeRole, action: &Action) -> bool {
         match *action {
             Action::Started { is_restart: true, saved_slot } => {
                 let min_missing_count = (run.chain.saved_slot - saved_slot.0).0;
@@ -149,8 +149,9 @@ impl RecoveryChecker {
                     self.counts.add_signing_time(restart_slot, (first_slot - restart_slot.0).0);
                 }
             }
-            _ => {}
+            _ => return false,
         }
+        true
     }
 
     /// Call after the actions of each batch.

@@ -83,7 +83,7 @@ impl Analysis {
             saved_slot: run.chain.saved_slot,
             outcomes: self.statistics.slots.outcomes,
             has_violation: self.checker.has_violation(),
-            has_down_node: run.timeline.nodes.iter().any(|state| state.is_down),
+            has_down_node: run.timeline.nodes.iter_values().any(|state| state.is_down),
             have_nodes_caught_up: run.have_nodes_caught_up(),
             is_settled: run.is_settled(),
             is_disturbed: self.failure_log.disturbed_from_slot.is_some(),

@@ -13,7 +13,7 @@ use slotsim_recording::{
     Action, ArrivalKey, BinScale, ClosedBatch, RawArrivals, SampleKind, SlotBatch, to_milliseconds,
 };
 use slotsim_scenario::FaultKind;
-use slotsim_state::Saveable;
+use slotsim_state::{Saveable, SharedVec};
 use slotsim_types::{Config, Nanos, NodeId, Slot, Statement, StatementKind, View};
 use std::collections::BTreeSet;
 
@@ -51,12 +51,29 @@ struct NodeRow {
     sent_bytes: u64,
     sent_messages: u64,
     first_measured_slot: u64,
+}
+
+/// The columns that count a node's actions.
+#[derive(Clone, Copy, Default, Saveable)]
+struct ActionCounts {
+    prevotes: u64,
+    withheld_prevotes: u64,
+    votes: u64,
+    timely_views: u64,
+    late_views: u64,
+    restarts: u64,
+    disk_losses: u64,
+    full_queue_slots: u64,
+}
+
+/// What decides how the next actions of a node count.
+#[derive(Clone, Default, PartialEq, Saveable)]
+struct RecentActions {
+    saved_slot: Slot,
     /// The node's host and the node itself can both report the loss that precedes a start.
-    #[serde(skip)]
     is_disk_loss_counted: bool,
     /// Its prevotes and votes of the latest two slots. An equivocator reports some twice.
-    #[serde(skip)]
-    recent_statements: Vec<Statement>,
+    statements: Vec<Statement>,
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize, Saveable)]
@@ -127,6 +144,8 @@ pub(crate) struct NodeTable {
     #[saveable(environment)]
     options: RecorderOptions,
     rows: Vec<NodeRow>,
+    counts: Vec<ActionCounts>,
+    recent_actions: SharedVec<RecentActions>,
     fault_kinds: Vec<BTreeSet<FaultKind>>,
     pub measurements: NodeMeasurements,
 }
@@ -137,6 +156,8 @@ impl NodeTable {
         NodeTable {
             options: options.clone(),
             rows: vec![NodeRow::default(); node_count],
+            counts: vec![ActionCounts::default(); node_count],
+            recent_actions: SharedVec::new(RecentActions::default(), node_count),
             fault_kinds: vec![BTreeSet::new(); node_count],
             measurements: NodeMeasurements::new(&options.config),
         }
@@ -160,15 +181,30 @@ impl NodeTable {
     pub fn add_batch(&mut self, batch: &SlotBatch) {
         let final_slot = self.options.scenario.get_final_slot();
         let is_counted = !self.is_after_final_slot(batch.slot);
+        let mut previous_index = None;
         for history in &batch.histories {
-            for node in history.nodes.iter() {
-                let row = &mut self.rows[node.as_usize()];
-                for action in history.action_indices.iter().map(|&index| &batch.actions[index as usize]) {
-                    row.update_lifecycle(action);
-                    if is_counted && action.get_slot() <= final_slot {
-                        row.count_action(action);
+            // The latest node whose actions were counted, the id of its recent actions before them, and their counts.
+            let mut counted = None;
+            for index in history.nodes.iter().map(NodeId::as_usize) {
+                let id = self.recent_actions.get_value_id(index);
+                let counts = match counted {
+                    Some((source_index, source_id, counts)) if source_id == id => {
+                        self.recent_actions.share_value(index, source_index);
+                        counts
                     }
-                }
+                    _ => {
+                        let (recent_actions, mut counts) = (&mut self.recent_actions[index], ActionCounts::default());
+                        for action in history.action_indices.iter().map(|&index| &batch.actions[index as usize]) {
+                            recent_actions.update_lifecycle(action, &mut counts);
+                            if is_counted && action.get_slot() <= final_slot {
+                                recent_actions.count_action(action, &mut counts);
+                            }
+                        }
+                        self.recent_actions.share_equal_value(index, previous_index.replace(index).into_iter());
+                        counted.insert((index, id, counts)).2
+                    }
+                };
+                self.counts[index].add_counts(&counts);
             }
         }
     }
@@ -207,7 +243,17 @@ impl NodeTable {
             let fault_names: Vec<&str> = self.fault_kinds[node.as_usize()].iter().map(|&kind| kind.into()).collect();
             let [block_mean_ms, payload_mean_ms, proof_mean_ms] = arrival_times[node.as_usize()]
                 .map(|sum| sum.total.checked_div(sum.count).map(|mean| to_milliseconds(mean as Nanos)));
+            let counts = self.counts[node.as_usize()];
             let row = NodeRow {
+                prevote_count: counts.prevotes,
+                withheld_prevote_count: counts.withheld_prevotes,
+                vote_count: counts.votes,
+                timely_view_count: counts.timely_views,
+                late_view_count: counts.late_views,
+                restart_count: counts.restarts,
+                disk_loss_count: counts.disk_losses,
+                full_queue_slot_count: counts.full_queue_slots,
+                saved_slot: self.recent_actions[node.as_usize()].saved_slot.0,
                 node: node.0,
                 role: if builder_index.is_some() { "builder" } else { "validator" }.into(),
                 index: builder_index.unwrap_or(node.0),
@@ -232,36 +278,50 @@ impl NodeTable {
     }
 }
 
-impl NodeRow {
-    fn count_action(&mut self, action: &Action) {
+impl ActionCounts {
+    #[inline]
+    fn add_counts(&mut self, other: &ActionCounts) {
+        self.prevotes += other.prevotes;
+        self.withheld_prevotes += other.withheld_prevotes;
+        self.votes += other.votes;
+        self.timely_views += other.timely_views;
+        self.late_views += other.late_views;
+        self.restarts += other.restarts;
+        self.disk_losses += other.disk_losses;
+        self.full_queue_slots += other.full_queue_slots;
+    }
+}
+
+impl RecentActions {
+    fn count_action(&mut self, action: &Action, counts: &mut ActionCounts) {
         match action {
             Action::Attested(statement)
-                if statement.kind.get_view().is_none() && !self.recent_statements.contains(statement) =>
+                if statement.kind.get_view().is_none() && !self.statements.contains(statement) =>
             {
-                self.recent_statements.retain(|known| known.slot + 1 >= statement.slot);
-                self.recent_statements.push(*statement);
-                self.prevote_count += u64::from(statement.kind == StatementKind::Prevote);
-                self.vote_count += u64::from(statement.kind == StatementKind::Vote);
+                self.statements.retain(|known| known.slot + 1 >= statement.slot);
+                self.statements.push(*statement);
+                counts.prevotes += u64::from(statement.kind == StatementKind::Prevote);
+                counts.votes += u64::from(statement.kind == StatementKind::Vote);
             }
-            Action::PrevoteWithheld { .. } => self.withheld_prevote_count += 1,
-            Action::ViewFrozen(report) if report.view == View::Timely => self.timely_view_count += 1,
-            Action::ViewFrozen(_) => self.late_view_count += 1,
-            Action::QueueFull => self.full_queue_slot_count += 1,
+            Action::PrevoteWithheld { .. } => counts.withheld_prevotes += 1,
+            Action::ViewFrozen(report) if report.view == View::Timely => counts.timely_views += 1,
+            Action::ViewFrozen(_) => counts.late_views += 1,
+            Action::QueueFull => counts.full_queue_slots += 1,
             _ => {}
         }
     }
 
-    fn update_lifecycle(&mut self, action: &Action) {
+    fn update_lifecycle(&mut self, action: &Action, counts: &mut ActionCounts) {
         match action {
             Action::Started { is_restart, .. } => {
-                self.restart_count += u64::from(*is_restart);
+                counts.restarts += u64::from(*is_restart);
                 self.is_disk_loss_counted = false;
             }
             Action::DiskLost | Action::FutureDiskLoss { .. } if !self.is_disk_loss_counted => {
-                self.disk_loss_count += 1;
+                counts.disk_losses += 1;
                 self.is_disk_loss_counted = true;
             }
-            Action::Saved(record) => self.saved_slot = record.slot.0,
+            Action::Saved(record) => self.saved_slot = record.slot,
             _ => {}
         }
     }

@@ -42,6 +42,7 @@ mod environment;
 mod error;
 mod primitives;
 mod saved_state;
+mod shared_vec;
 
 pub use chunks::ChunkedVec;
 pub use codec::{Loader, Rewriter, Saveable, Saver, Section, SharedSaveable};
@@ -49,4 +50,5 @@ pub use digest::{DigestCache, SaverPosition};
 pub use environment::{Environment, ReuseSharedValues};
 pub use error::{LoadError, LoadResult};
 pub use saved_state::SavedState;
+pub use shared_vec::SharedVec;
 pub use slotsim_state_derive::Saveable;

@@ -14,7 +14,7 @@ use crate::{
 use certificates::{CertificateConflict, UnreportedSignatures};
 use signing::SigningHistory;
 use slotsim_recording::{Action, SlotBatch};
-use slotsim_state::Saveable;
+use slotsim_state::{Saveable, SharedVec};
 use slotsim_types::{Aggregate, Bitmap, Block, BlockRef, Digest, NodeId, Slot, Statement, StatementKind};
 use std::collections::BTreeMap;
 
@@ -26,7 +26,7 @@ pub struct AgreementChecker {
     /// Of the blocks whose slots are not final.
     signers: BTreeMap<BlockRef, BlockSigners>,
     /// Indexed by [`NodeId`].
-    signing_histories: Vec<SigningHistory>,
+    pub(crate) signing_histories: SharedVec<SigningHistory>,
     unreported_signatures: UnreportedSignatures,
     /// Conflicts that validators with a scheduled Byzantine fault signed during the latest batch. A fault follows the
     /// validator's clock, so `clock_skew` lets it begin before its slot does.
@@ -45,7 +45,7 @@ impl AgreementChecker {
             result: PromiseResult::new("node_records"),
             quorum_vote_slot: Slot::GENESIS,
             signers: BTreeMap::new(),
-            signing_histories: vec![SigningHistory::default(); node_count],
+            signing_histories: SharedVec::new(SigningHistory::default(), node_count),
             unreported_signatures: UnreportedSignatures::default(),
             pending_conflicts: Vec::new(),
         }
@@ -84,22 +84,22 @@ impl AgreementChecker {
         self.result.add_examined("signed_statements", statement_count);
     }
 
-    /// Call before the timeline applies `action`.
+    /// Call before the timeline applies `action`. Returns false only if the result depends on nothing of `node` but its `role`, its
+    /// state in the timeline and its signing history, and has changed nothing else.
     #[inline]
-    pub(crate) fn check_action(&mut self, run: &RunHistory, node: NodeId, role: NodeRole, action: &Action) {
+    pub(crate) fn check_action(&mut self, run: &RunHistory, node: NodeId, role: NodeRole, action: &Action) -> bool {
         let history = &mut self.signing_histories[node.as_usize()];
         let conflict = match *action {
             Action::Attested(ref statement) if role.is_honest => history.add_statement(statement),
             Action::ViewFrozen(ref report) if role.is_honest => history.add_view(report.block, report.view),
             Action::Started { saved_slot, .. } if !run.timeline.nodes[node.as_usize()].is_old_copy(saved_slot) => None,
             Action::Started { .. } | Action::DiskLost | Action::FutureDiskLoss { .. } => {
-                return history.apply_disk_loss(run.timeline.clock_offset.contains(node));
+                history.apply_disk_loss(run.timeline.clock_offset.contains(node));
+                return true;
             }
             _ => None,
         };
-        if let Some(conflict) = conflict {
-            self.add_conflict(run, node, action.get_slot(), &conflict);
-        }
+        conflict.inspect(|conflict| self.add_conflict(run, node, action.get_slot(), conflict)).is_some()
     }
 
     /// Compares the statements of `batch` with the certificates of the chain.

@@ -4,8 +4,8 @@ use slotsim_state::Saveable;
 use slotsim_types::{BlockRef, Slot, Statement, StatementKind, View};
 
 /// The latest of each kind of statement by one validator. Slots only increase, so nothing older is needed.
-#[derive(Clone, Default, Saveable)]
-pub(super) struct SigningHistory {
+#[derive(Clone, Default, PartialEq, Saveable)]
+pub(crate) struct SigningHistory {
     prevote: BlockRef,
     vote: BlockRef,
     /// The highest block voted for or observed, and the slot of the statement that named it.
@@ -14,7 +14,7 @@ pub(super) struct SigningHistory {
     observed_view: Option<KnownView>,
 }
 
-#[derive(Clone, Copy, Saveable)]
+#[derive(Clone, Copy, PartialEq, Saveable)]
 struct KnownView {
     block: BlockRef,
     view: View,

@@ -121,7 +121,7 @@ impl LateAudits {
             return None;
         }
         let mut holders = audit.holders.subtract(&later_writers);
-        for (node, state) in run.config.iter_validators().zip(&run.timeline.nodes) {
+        for (node, state) in run.config.iter_validators().zip(run.timeline.nodes.iter()) {
             if state.has_lost_disk_since(slot) || run.timeline.unobserved.contains(node) {
                 // The audit read another disk or none, so the event log decides. It may be lost too.
                 if writers.contains(node) {

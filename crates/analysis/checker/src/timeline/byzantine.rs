@@ -5,7 +5,7 @@
 
 use crate::timeline::node::NodeState;
 use slotsim_recording::{FastClocks, SlotBatch, SlotConditions};
-use slotsim_state::Saveable;
+use slotsim_state::{Saveable, SharedVec};
 use slotsim_types::{Bitmap, NodeId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,7 +55,7 @@ impl ByzantineValidators {
         previous_fast_clocks: Option<&FastClocks>,
         unobserved: &Bitmap,
         saved_slot: Slot,
-        nodes: &mut [NodeState],
+        nodes: &mut SharedVec<NodeState>,
     ) {
         self.scheduled.union_with(&batch.faults.byzantine);
         self.active = self.scheduled.subtract(&conditions.dormant_byzantine);
@@ -69,7 +69,8 @@ impl ByzantineValidators {
             self.unobserved_slots.entry(node).or_default().extend(shown_slots);
         }
         for node in self.scheduled.iter() {
-            let Some(state) = nodes.get_mut(node.as_usize()) else { continue };
+            let Some(state) = nodes.get(node.as_usize()) else { continue };
+            let is_unsettled = state.fault_slot > Some(settled_slot);
             if let Some(slots) = self.slow_clock_slots.get_mut(&node) {
                 *slots = slots.split_off(&state.saved_slot);
                 if is_unobserved(node) {
@@ -77,13 +78,13 @@ impl ByzantineValidators {
                 }
             }
             if self.active.contains(node) {
-                state.fault_slot = Some(batch.slot);
+                nodes[node.as_usize()].fault_slot = Some(batch.slot);
                 if conditions.slow_clocks.contains(node) {
                     self.slow_clock_slots.entry(node).or_default().insert(batch.slot);
                 }
             }
-            if self.active.contains(node) || state.fault_slot > Some(settled_slot) {
-                state.byzantine_slot = Some(batch.slot);
+            if self.active.contains(node) || is_unsettled {
+                nodes[node.as_usize()].byzantine_slot = Some(batch.slot);
                 self.validators.insert(node);
             }
         }

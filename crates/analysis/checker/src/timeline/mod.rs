@@ -8,7 +8,7 @@ pub(crate) mod node;
 use byzantine::ByzantineValidators;
 use node::{NodeRole, NodeState};
 use slotsim_recording::{Action, Entry, FailureKind, FastClocks, SlotBatch, SlotConditions};
-use slotsim_state::Saveable;
+use slotsim_state::{Saveable, SharedVec};
 use slotsim_types::{Bitmap, Config, NodeId, Slot};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -20,7 +20,7 @@ pub struct Timeline {
     pub current_slot: Slot,
     pub next_batch_slot: Slot,
     /// Indexed by [`NodeId`].
-    pub nodes: Vec<NodeState>,
+    pub nodes: SharedVec<NodeState>,
     pub byzantine: ByzantineValidators,
     /// Nodes whose events may be missing, because their host stopped answering.
     pub unobserved: Bitmap,
@@ -64,7 +64,7 @@ impl Timeline {
         Timeline {
             current_slot: Slot::GENESIS,
             next_batch_slot: Slot::GENESIS,
-            nodes: vec![NodeState::default(); config.get_node_count()],
+            nodes: SharedVec::new(NodeState::default(), config.get_node_count()),
             byzantine: ByzantineValidators::default(),
             unobserved: Bitmap::default(),
             unrepaired: Bitmap::default(),
@@ -160,7 +160,7 @@ impl Timeline {
 
     /// Makes the nodes that restarted in the current batch time their saves of the slots after `saved_slot`, the chain's.
     fn time_pending_saves(&mut self, saved_slot: Slot) {
-        for state in self.nodes.iter_mut().filter(|state| state.restart_slot == Some(self.current_slot)) {
+        for state in self.nodes.iter_values_mut().filter(|state| state.restart_slot == Some(self.current_slot)) {
             state.first_timed_slot = state.first_timed_slot.min(saved_slot + 1);
         }
     }
@@ -169,13 +169,18 @@ impl Timeline {
     /// Call it at the end of each batch.
     pub(crate) fn end_catch_ups(&mut self, saved_slot: Slot) -> Vec<Slot> {
         self.time_pending_saves(saved_slot);
-        let mut restart_slots = Vec::new();
-        for state in self.nodes.iter_mut().filter(|state| state.is_catching_up && !state.is_down) {
-            if state.saved_slot >= saved_slot && !state.is_lagging {
-                state.is_catching_up = false;
-                restart_slots.push(state.restart_slot.unwrap_or_default());
-            }
+        let has_caught_up = |state: &NodeState| {
+            state.is_catching_up && !state.is_down && state.saved_slot >= saved_slot && !state.is_lagging
+        };
+        if !self.nodes.iter_values().any(has_caught_up) {
+            return Vec::new();
         }
+        let states = self.nodes.iter().filter(|state| has_caught_up(state));
+        let restart_slots = states.map(|state| state.restart_slot.unwrap_or_default()).collect();
+        self.nodes
+            .iter_values_mut()
+            .filter(|state| has_caught_up(state))
+            .for_each(|state| state.is_catching_up = false);
         restart_slots
     }
 
@@ -210,16 +215,16 @@ impl Timeline {
     }
 
     pub fn count_validators(&self, is_counted: impl Fn(NodeId, &NodeState) -> bool) -> usize {
-        self.config.iter_validators().zip(&self.nodes).filter(|&(node, state)| is_counted(node, state)).count()
+        self.config.iter_validators().zip(self.nodes.iter()).filter(|&(node, state)| is_counted(node, state)).count()
     }
 
     pub fn list_validators(&self, is_listed: impl Fn(NodeId, &NodeState) -> bool) -> Bitmap {
-        let validators = self.config.iter_validators().zip(&self.nodes);
+        let validators = self.config.iter_validators().zip(self.nodes.iter());
         validators.filter(|&(node, state)| is_listed(node, state)).map(|(node, _)| node).collect()
     }
 
     pub(crate) fn iter_honest_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeState)> {
-        (0..).map(NodeId).zip(&self.nodes).filter(|&(node, _)| !self.byzantine.contains(node))
+        (0..).map(NodeId).zip(self.nodes.iter()).filter(|&(node, _)| !self.byzantine.contains(node))
     }
 
     /// Returns the validators that have been Byzantine or lost disk contents in `slot` or later, or have not reported since a loss.
@@ -234,7 +239,7 @@ impl Timeline {
     }
 
     pub(crate) fn list_disk_losses(&self) -> Vec<DiskLoss> {
-        let validators = self.config.iter_validators().zip(&self.nodes);
+        let validators = self.config.iter_validators().zip(self.nodes.iter());
         let validators = validators.filter(|(_, state)| state.disk_loss_slot == Some(self.current_slot));
         validators
             .map(|(validator, state)| DiskLoss { validator, first_absent_slot: state.first_absent_slot })
@@ -243,7 +248,7 @@ impl Timeline {
 
     /// Iterates over the validators that found lost shards during the latest batch, each with the lowest slot of those.
     pub(crate) fn iter_shard_losses(&self) -> impl Iterator<Item = (NodeId, Slot)> {
-        self.config.iter_validators().zip(&self.nodes).filter_map(|(validator, state)| {
+        self.config.iter_validators().zip(self.nodes.iter()).filter_map(|(validator, state)| {
             (state.shard_loss_slot == Some(self.current_slot)).then_some((validator, state.lost_shard_slot))
         })
     }
@@ -281,7 +286,10 @@ impl Timeline {
             _ if self.queue_drop_slot < Some(slot) => String::new(),
             // A recording of version 2 does not name the nodes.
             0 => "; links were overloaded".into(),
-            _ => format!("; links were overloaded, and dropped messages at {node_count} of {} nodes", self.nodes.len()),
+            _ => format!(
+                "; links were overloaded, and dropped messages at {node_count} of {} nodes",
+                self.config.get_node_count()
+            ),
         }
     }
 }

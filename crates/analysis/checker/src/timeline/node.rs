@@ -6,14 +6,14 @@ use slotsim_types::{Outcome, Record, Slot, Statement, StatementKind};
 use std::ops::Range;
 
 /// What a node is during one batch.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct NodeRole {
     pub is_validator: bool,
     pub is_honest: bool,
     pub may_equivocate: bool,
 }
 
-#[derive(Clone, Default, Saveable)]
+#[derive(Clone, Default, PartialEq, Saveable)]
 pub struct NodeState {
     /// The node's next record must be for the following slot.
     pub saved_slot: Slot,

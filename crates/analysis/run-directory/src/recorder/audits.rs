@@ -53,7 +53,8 @@ impl Recorder {
         while let Some(payload) = ledger.take_payload_audit(&self.analysis.checker) {
             self.add_entry(Entry::Payload(payload))?;
         }
-        self.audit_custody(ledger)
+        self.audit_custody(ledger)?;
+        self.record_questions(ledger)
     }
 
     fn audit_directly(&mut self, audit: &mut dyn Audit) -> Result<()> {

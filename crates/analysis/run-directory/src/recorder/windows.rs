@@ -76,20 +76,23 @@ impl Recorder {
         }
     }
 
-    /// Lends the ledger to `edit`, and then records its new questions as unanswered.
+    /// Lends the ledger to `edit`, and then records its new questions.
     pub(super) fn edit_ledger<T>(
         &mut self,
         edit: impl FnOnce(&mut Recorder, &mut DiskLedger) -> Result<T>,
     ) -> Result<T> {
         let mut ledger = self.ledger.take().expect("the ledger is lent once at a time");
-        let result = edit(self, &mut ledger);
-        let questions = std::mem::take(&mut ledger.questions);
+        let result = edit(self, &mut ledger).and_then(|value| self.record_questions(&mut ledger).map(|()| value));
         self.ledger = Some(ledger);
-        let value = result?;
-        for question in questions {
+        result
+    }
+
+    /// Records the new questions of `ledger` as unanswered.
+    pub(super) fn record_questions(&mut self, ledger: &mut DiskLedger) -> Result<()> {
+        for question in std::mem::take(&mut ledger.questions) {
             self.add_entry(question.to_entry())?;
             self.first_question.get_or_insert(question);
         }
-        Ok(value)
+        Ok(())
     }
 }

@@ -93,7 +93,7 @@ fn violations_and_tables_do_not_depend_on_the_boundaries() {
 
 #[test]
 fn inputs_of_a_core_that_is_busy_across_boundaries_count_once() {
-    let text = "validators.classes.slow = { count = 2, cpu_speed = 0.0005 }";
+    let text = "virtual.work_time_factor = 400.0";
     let scenario = parse_scenario(&format!("{SMALL_CLUSTER}{text}"));
     let expected = run_in_memory(&scenario, RunOptions::default()).unwrap().summary;
     let plan = MergePlan { report_slot_count: 4, read_schedule: ReadSchedule::Sparse, is_final_attempt: false };
@@ -190,10 +190,12 @@ fn stores_must_be_read_before_a_disk_loss() {
         first.batches.extend(batches);
         first.reads.chains.extend(reads.chains);
         first.reads.payloads.extend(reads.payloads);
-        first
-            .reads
-            .writes
-            .extend(reads.writes.into_iter().filter(|read| read.payload.slot < first.reads.first_tip.slot));
+        for read in reads.writes {
+            match first.reads.payloads.iter_mut().find(|it| it.payload == read.payload) {
+                Some(first_audit) => first_audit.audit.holders.union_with(&read.holders),
+                None => first.reads.writes.push(read),
+            }
+        }
         first.reads.last_tip = reads.last_tip;
     };
     let outcome = merge_defective_report(EMPTY_DISK, 10, |kind| *kind == QuestionKind::UnreadBeforeLoss, join_windows);
@@ -209,7 +211,8 @@ fn final_state_needs_the_snapshots() {
 
 #[test]
 fn gap_stops_the_merge_before_the_checker_sees_it() {
-    let edits: [(QuestionKind, fn(&mut Report)); 6] = [
+    type ReportEdit = fn(&mut Report);
+    let edits: [(QuestionKind, ReportEdit); 6] = [
         (QuestionKind::MissingBlock, |report| _ = report.windows[0].reads.chains.remove(4)),
         (QuestionKind::MissingBlock, |report| _ = report.windows[0].reads.chains.pop()),
         (QuestionKind::MissingBlock, |report| {
