@@ -1,9 +1,11 @@
 //! Relays that are down, silent or dishonest, and partitions.
 
 use crate::support::*;
+use slotsim_core::testing::Cluster;
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Announcement, Config, MILLISECOND, Message, NodeId, ObservationMode, Slot, StatementKind, derive_random,
+    Announcement, Config, MILLISECOND, Message, Nanos, NodeId, ObservationMode, ProtocolTime, Slot, StatementKind,
+    derive_random,
 };
 use std::sync::mpsc;
 
@@ -39,6 +41,73 @@ fn relays_that_acknowledge_and_forward_nothing_cost_no_slot() {
     cluster.run_until_slot(16);
     let honest: Vec<_> = (16..51).map(NodeId).collect();
     assert_eq!(assert_agreement(&cluster, &honest, 12), "P".repeat(12));
+}
+
+/// Adds `delay` to every hop. The result yields each message that brings a validator the block of slot 3, as its time and
+/// whether the proposer sent it.
+fn delay_every_hop(cluster: &mut Cluster, delay: Nanos) -> mpsc::Receiver<(ProtocolTime, bool)> {
+    let (config, (sender, receiver)) = (cluster.protocol.config.clone(), mpsc::channel());
+    cluster.filter = Box::new(move |now, from, to, message| {
+        if config.is_validator(to)
+            && message.get_announcement().and_then(Announcement::get_block).is_some_and(|block| block.slot == Slot(3))
+        {
+            _ = sender.send((now, matches!(message, Message::Relay { .. })));
+        }
+        Some(if from == to { 0 } else { delay })
+    });
+    receiver
+}
+
+#[test]
+fn slow_round_trips_neither_add_relays_nor_repeat_the_direct_attempt() {
+    // A member gets one copy through a relay and one directly, and 42 members get a probe at each timeout. Beyond
+    // the bound there are no prevotes, so the direct attempt is repeated after a round trip.
+    for (delay_ms, max_copy_count) in [(90, 2 * 196 + 14 + 3 * 42), (280, 3 * 196 + 14 + 12 * 42)] {
+        let mut cluster = create_cluster(196, 2);
+        let copies = delay_every_hop(&mut cluster, delay_ms * MILLISECOND);
+        cluster.run_until_slot(5);
+        let copy_count = copies.try_iter().count();
+        assert!((196..=max_copy_count).contains(&copy_count), "{copy_count} copies at {delay_ms} ms");
+    }
+}
+
+#[test]
+fn slow_round_trips_and_failed_relays_cost_no_slot() {
+    let mut cluster = create_cluster(196, 3);
+    delay_every_hop(&mut cluster, 90 * MILLISECOND);
+    let (down, up): (Vec<_>, Vec<_>) =
+        list_non_proposers(&cluster, 3..=6).into_iter().partition(|node| node.0 % 3 == 0);
+    cluster.run_until_slot(3);
+    down.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.run_until_slot(8);
+    assert!(!assert_agreement(&cluster, &up, 5).contains('-'));
+}
+
+#[test]
+fn probe_repeats_a_direct_attempt_that_was_lost_entirely() {
+    let mut cluster = create_cluster(196, 2);
+    let config = cluster.protocol.config.clone();
+    let (proposer, start) = (config.get_scheduled_proposer(Slot(3)), config.get_slot_start(Slot(3)));
+    let outage = start..start + 150 * MILLISECOND;
+    cluster.filter = Box::new(move |now, from, to, _| {
+        (from != proposer || to == from || config.is_builder(to) || !outage.contains(&now)).then_some(0)
+    });
+    cluster.run_until_slot(6);
+    assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 4), "PPPP");
+}
+
+#[test]
+fn direct_attempt_occupies_the_uplink_for_about_one_timeout() {
+    let mut config = Config::new_uniform(196, 2);
+    let proposer = config.get_scheduled_proposer(Slot(3));
+    // It sends 30 kB, or under 60 blocks, in one timeout.
+    config.placements[proposer.as_usize()].uplink_bits_per_second = 4_000_000;
+    let mut cluster = create_configured_cluster(config);
+    let copies = delay_every_hop(&mut cluster, 90 * MILLISECOND);
+    cluster.run_until_slot(5);
+    let times = Vec::from_iter(copies.try_iter().filter(|&(_, is_direct)| is_direct).map(|(time, _)| time));
+    let max_burst_size = times.chunk_by(|left, right| left == right).map(<[_]>::len).max().unwrap();
+    assert!((15..=75).contains(&max_burst_size), "{max_burst_size} messages at once");
 }
 
 #[test]

@@ -361,8 +361,11 @@ impl Duty {
     pub fn request_observations(&mut self, context: &mut Context, follower: &Follower) {
         if let Some(observers) = self.get_observers_if_incomplete(context, follower) {
             let announcement = Announcement::ObservationRequest(self.slot - 1);
-            // The first relays have had their turn without a request.
-            self.start_broadcast(context, follower, announcement, RELAY_GROWTH_FACTOR, Some(&observers));
+            // The first relays have had their turn without a request. Slow ones could not answer before the direct attempt.
+            let is_direct = self.broadcasts.iter().any(Broadcast::has_slow_round_trips)
+                && !self.observations.has_seen_invalid_aggregate();
+            let relay_count = if is_direct { context.config.validator_count as usize } else { RELAY_GROWTH_FACTOR };
+            self.start_broadcast(context, follower, announcement, relay_count, Some(&observers));
         }
     }
 
