@@ -93,15 +93,28 @@ pub(crate) struct Cubic {
     second: Nanos,
     /// The shortest wait for the uplink in the current round.
     queueing_delay: Option<Nanos>,
+    /// `None` before the first flight of a round.
+    train: Option<AcknowledgementTrain>,
+    /// HyStart has ended a slow start. It stays off until a timeout, also in the restarts after idle time.
+    has_found_exit: bool,
     /// These two are from the latest [`FlightReport`].
     finish: ProtocolTime,
     is_application_limited: bool,
     /// The time over which the previous round's acknowledgements arrive, and the window that they release.
     acknowledgement_clock: (Nanos, u32),
-    /// The window before the last loss; 0 if there was none.
+    /// The window before the last loss; 0 if there was none, or it was a timeout.
     max_window: f64,
     /// The window at the start of congestion avoidance, and the time since then, without idle time. Only a loss ends it.
     epoch: Option<(f64, f64)>,
+}
+
+/// The first acknowledgements of a round, as far as they follow each other within 2 ms. The times are a round trip early.
+#[derive(Clone, Copy, Debug, Saveable)]
+struct AcknowledgementTrain {
+    start: ProtocolTime,
+    end: ProtocolTime,
+    /// What it acknowledges until it has lasted half a round trip.
+    early_bytes: u32,
 }
 
 impl Cubic {
@@ -117,6 +130,36 @@ impl Cubic {
         let threshold = (125 * round.round_trip_time).clamp(4 * self.second, 16 * self.second);
         round.bytes >= Cubic::HYSTART_MIN_WINDOW_BYTES
             && self.queueing_delay.is_some_and(|delay| 1000 * delay > threshold)
+    }
+
+    /// Returns the length of a train at which HyStart ends slow start. Linux allows 1 ms for aggregated acknowledgements.
+    fn get_train_threshold(&self, round_trip_time: Nanos) -> Nanos {
+        (round_trip_time + self.second / 1000) / 2
+    }
+
+    /// Adds the acknowledgements of `flight`, which the slower end of the path spaces, unless a gap has ended the train.
+    fn extend_train(&mut self, flight: &FlightReport) {
+        let (threshold, byte_count) =
+            (self.get_train_threshold(flight.round_trip_time), Nanos::from(flight.byte_count));
+        let train =
+            self.train.get_or_insert(AcknowledgementTrain { start: flight.start, end: flight.start, early_bytes: 0 });
+        let spacing = flight.bottleneck_time * Nanos::from(BURST_BYTES) / byte_count.max(BURST_BYTES.into());
+        if 500 * ((flight.start - train.end).max(0) + spacing) <= self.second && !flight.is_dropped {
+            train.end = train.end.max(flight.start);
+            let early_time = (train.start + threshold - train.end).clamp(0, flight.bottleneck_time);
+            train.early_bytes +=
+                (byte_count * early_time).checked_div(flight.bottleneck_time).unwrap_or(byte_count) as u32;
+            train.end += flight.bottleneck_time;
+        }
+    }
+
+    /// Returns the window at which HyStart ends slow start, if it does in a round that grows `initial_bytes` to `final_bytes`.
+    fn find_exit_window(&self, round: &Round, initial_bytes: u32, final_bytes: u32) -> Option<u32> {
+        let threshold = self.get_train_threshold(round.round_trip_time);
+        let long_train = self.train.filter(|train| train.end - train.start > threshold);
+        let train_bytes = long_train.map(|train| (initial_bytes + train.early_bytes).min(final_bytes));
+        (train_bytes.filter(|&bytes| bytes >= Cubic::HYSTART_MIN_WINDOW_BYTES))
+            .or(self.has_delay_risen(round).then_some(final_bytes))
     }
 
     fn compute_next_window(&mut self, segment_count: f64, round_trip_time: Nanos) -> f64 {
@@ -138,9 +181,12 @@ impl Cubic {
         let convert_to_bytes = |segments: f64| ((segments * f64::from(SEGMENT_BYTES)) as u32).min(MAX_WINDOW_BYTES);
         match round.loss {
             Loss::None if window.is_in_slow_start() => {
+                let initial_bytes = window.bytes;
                 window.apply_slow_start(round);
-                if self.has_delay_risen(round) {
-                    window.slow_start_threshold = window.bytes;
+                if !self.has_found_exit
+                    && let Some(bytes) = self.find_exit_window(round, initial_bytes, window.bytes)
+                {
+                    (*window, self.has_found_exit) = (Window { bytes, slow_start_threshold: bytes }, true);
                 }
             }
             Loss::None if round.is_window_full => {
@@ -152,10 +198,13 @@ impl Cubic {
                 let convergence = if segment_count < self.max_window { (1.0 + Cubic::BETA) / 2.0 } else { 1.0 };
                 (self.max_window, self.epoch) = (convergence * segment_count, None);
                 window.apply_loss(loss, convert_to_bytes(Cubic::BETA * segment_count));
+                if loss == Loss::Timeout {
+                    (self.max_window, self.has_found_exit) = (0.0, false);
+                }
             }
         }
         let duration = if self.is_application_limited { 0 } else { (self.finish - round.start).min(round.duration) };
-        (self.acknowledgement_clock, self.queueing_delay) = ((duration, window.bytes), None);
+        (self.acknowledgement_clock, self.queueing_delay, self.train) = ((duration, window.bytes), None, None);
     }
 }
 
@@ -246,6 +295,8 @@ impl Algorithm {
         Algorithm::Cubic(Cubic {
             second,
             queueing_delay: None,
+            train: None,
+            has_found_exit: false,
             finish: ProtocolTime::ZERO,
             is_application_limited: false,
             acknowledgement_clock: (0, 1),
@@ -272,6 +323,9 @@ impl Algorithm {
         match self {
             Algorithm::Cubic(cubic) => {
                 cubic.queueing_delay = Some(flight.queueing_delay.min(cubic.queueing_delay.unwrap_or(Nanos::MAX)));
+                if !cubic.has_found_exit {
+                    cubic.extend_train(flight);
+                }
                 cubic.finish = flight.finish;
                 cubic.is_application_limited = flight.is_application_limited;
                 let (duration, window_bytes) = cubic.acknowledgement_clock;
@@ -296,9 +350,12 @@ impl Algorithm {
 pub(crate) struct FlightReport {
     pub byte_count: u32,
     pub round_trip_time: Nanos,
-    /// How long the flight waited for the uplink, and when it has left.
+    /// How long the flight waited for the uplink, when it starts to leave, and when it has left.
     pub queueing_delay: Nanos,
+    pub start: ProtocolTime,
     pub finish: ProtocolTime,
+    /// Its time on the slower of the sender's uplink and the recipient's downlink.
+    pub bottleneck_time: Nanos,
     /// The flight emptied the socket.
     pub is_application_limited: bool,
     /// The uplink's queue is in a router, which does not slow the sender and may have dropped the flight.
@@ -324,6 +381,7 @@ impl Controller for Algorithm {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use slotsim_types::{MILLISECOND, SECOND};
 
     const ROUND_TRIP_TIME: Nanos = 1000;
     /// The bytes of a round's only flight, whether it empties the socket, and whether the router drops it.
@@ -339,6 +397,8 @@ mod tests {
                 byte_count: bytes,
                 round_trip_time: ROUND_TRIP_TIME,
                 queueing_delay: 0,
+                start: ProtocolTime::ZERO,
+                bottleneck_time: 0,
                 finish: ProtocolTime::ZERO,
                 is_application_limited,
                 has_router: true,
@@ -358,6 +418,59 @@ mod tests {
         }
         let Algorithm::Bbr(bbr) = algorithm else { unreachable!() };
         bbr.bandwidth
+    }
+
+    /// Runs a round of CUBIC with a round trip of 40 ms. Each segment of the window takes 0.1 ms, and `gap` follows every tenth.
+    fn run_cubic_round(algorithm: &mut Algorithm, window: &mut Window, gap: Nanos, loss: Loss) {
+        let (round_trip_time, flight_bytes) = (40 * MILLISECOND, 10 * SEGMENT_BYTES);
+        for index in 0..window.bytes / flight_bytes {
+            let start = ProtocolTime::ZERO + Nanos::from(index) * (MILLISECOND + gap);
+            algorithm.record_flight(&FlightReport {
+                byte_count: flight_bytes,
+                round_trip_time,
+                queueing_delay: 0,
+                start,
+                finish: start + MILLISECOND,
+                bottleneck_time: MILLISECOND,
+                is_application_limited: false,
+                has_router: false,
+                is_dropped: false,
+            });
+        }
+        let round = Round {
+            bytes: window.bytes,
+            is_window_full: true,
+            is_window_limited: true,
+            loss,
+            round_trip_time,
+            start: ProtocolTime::ZERO,
+            send_duration: 0,
+            duration: round_trip_time,
+        };
+        algorithm.resize_window(window, &round);
+    }
+
+    #[test]
+    fn acknowledgement_train_of_half_a_round_trip_ends_slow_start() {
+        // The sixth round has 320 segments, of which 205 are acknowledged within 20.5 ms. A gap of 2 ms ends the train.
+        for (gap, expected_segment_count, is_in_slow_start) in [(0, 525, false), (2 * MILLISECOND, 640, true)] {
+            let (mut algorithm, mut window) = (Algorithm::new_cubic(SECOND), Window::INITIAL);
+            (0..6).for_each(|_| run_cubic_round(&mut algorithm, &mut window, gap, Loss::None));
+            assert_eq!(
+                (window.bytes / SEGMENT_BYTES, window.is_in_slow_start()),
+                (expected_segment_count, is_in_slow_start)
+            );
+        }
+    }
+
+    #[test]
+    fn timeout_resets_the_maximum_window_of_cubic() {
+        for (loss, expected_max_window) in [(Loss::FastRetransmit, 20.0), (Loss::Timeout, 0.0)] {
+            let (mut algorithm, mut window) = (Algorithm::new_cubic(SECOND), Window::INITIAL);
+            [Loss::None, loss].into_iter().for_each(|loss| run_cubic_round(&mut algorithm, &mut window, 0, loss));
+            let Algorithm::Cubic(cubic) = algorithm else { unreachable!() };
+            assert_eq!((cubic.max_window, window.slow_start_threshold / SEGMENT_BYTES), (expected_max_window, 14));
+        }
     }
 
     #[test]

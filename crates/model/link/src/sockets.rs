@@ -299,7 +299,11 @@ impl<T> Socket<T> {
             byte_count: flight.byte_count,
             round_trip_time,
             queueing_delay: start - ready_time,
+            start,
             finish,
+            bottleneck_time: flight
+                .upload_time
+                .max(topology.get_download_time(transmission.to, flight.byte_count as usize)),
             is_application_limited: is_last && is_only_message,
             has_router,
             is_dropped,
