@@ -177,7 +177,7 @@ pub fn estimate_transfer_bytes(builder_count: f64) -> f64 {
 /// for up to `max_queue_delay` on each.
 fn estimate_in_flight_bytes(scenario: &Scenario, config: &Config) -> f64 {
     let recipient_count = match config.gossip.library {
-        GossipsubLibrary::Rust => config.gossip.mesh_degree,
+        GossipsubLibrary::Rust | GossipsubLibrary::Nim => config.gossip.mesh_degree,
         // Every peer may request the message from each node that announces it.
         GossipsubLibrary::Go => config.gossip.peer_count,
     };

@@ -3,14 +3,14 @@
 use crate::proof_systems::apply_proof_settings;
 use crate::rule_parameters::resolve_rule_parameters;
 use crate::settings::{
-    AvailabilityMode, CongestionControlName, GossipName, LibraryName, NetworkSettings, ObservationModeName,
-    ProposerSelectionName, Settings, TimingSettings, TransportName,
+    AvailabilityMode, CongestionControlName, GossipName, LibraryName, ObservationModeName, ProposerSelectionName,
+    Settings, TimingSettings, TransportName,
 };
 use crate::stakes::resolve_stakes;
 use slotsim_types::{
     Availability, Config, CongestionControl, GossipConfig, GossipMode, GossipsubLibrary, MAX_CHUNK_BYTES,
-    MAX_STRIPE_COUNT, MILLISECOND, MIN_SHARD_MESSAGE_LIMIT, NOOP_UNIT, ObservationMode, ProposerSelection, SECOND,
-    Timing, TransactionArrivals, TransportModel,
+    MAX_STRIPE_COUNT, MILLISECOND, MIN_SHARD_MESSAGE_LIMIT, NOOP_UNIT, Nanos, ObservationMode, ProposerSelection,
+    SECOND, Timing, TransactionArrivals, TransportModel,
 };
 use slotsim_values::error::{SettingError, SettingResult, check_range, find_name};
 use slotsim_values::units::{Duration, Share, Size, SlotTime};
@@ -20,7 +20,7 @@ const MAX_SHARD_MESSAGE_LIMIT: u32 = 30_000;
 const MAX_BUILDER_COUNT: u32 = 1_000;
 const MAX_PAYLOAD_SIZE: Size = Size(16_000_000);
 
-const MAX_PEER_COUNT: u32 = 64;
+const MAX_PEER_COUNT: u32 = 256;
 const MAX_TRANSACTION_RATE: f64 = 1e6;
 const DEFAULT_SAMPLE_COUNT: u32 = 16;
 
@@ -33,8 +33,7 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     config.seed = check_range("seed", settings.seed, 0..=i64::MAX as u64)?;
     config.stakes = resolve_stakes(settings)?;
     apply_timing(&mut config.timing, &settings.timing).map_err(|error| error.prefix_key("timing"))?;
-    apply_gossip(&mut config.gossip, &settings.network, &config.timing)
-        .map_err(|error| error.prefix_key("network.mesh"))?;
+    apply_gossip(&mut config.gossip, settings, &config.timing).map_err(|error| error.prefix_key("network.mesh"))?;
     config.transport = match settings.get_transport() {
         TransportName::Tcp => TransportModel::Tcp,
         TransportName::TcpWarm => TransportModel::TcpWarm,
@@ -174,8 +173,8 @@ fn apply_timing(timing: &mut Timing, settings: &TimingSettings) -> SettingResult
     Ok(())
 }
 
-fn apply_gossip(gossip: &mut GossipConfig, network: &NetworkSettings, timing: &Timing) -> SettingResult {
-    let mesh = &network.mesh;
+fn apply_gossip(gossip: &mut GossipConfig, settings: &Settings, timing: &Timing) -> SettingResult {
+    let (network, mesh) = (&settings.network, &settings.network.mesh);
     gossip.mode = match network.gossip {
         GossipName::Segmented => GossipMode::Segmented,
         GossipName::Whole => GossipMode::Whole,
@@ -184,8 +183,9 @@ fn apply_gossip(gossip: &mut GossipConfig, network: &NetworkSettings, timing: &T
     gossip.library = match mesh.library {
         LibraryName::RustLibp2p => GossipsubLibrary::Rust,
         LibraryName::GoLibp2p => GossipsubLibrary::Go,
+        LibraryName::NimLibp2p => GossipsubLibrary::Nim,
     };
-    gossip.has_flood_publishing = mesh.flood_publish.unwrap_or(gossip.library == GossipsubLibrary::Rust);
+    gossip.has_flood_publishing = mesh.flood_publish.unwrap_or(gossip.library != GossipsubLibrary::Go);
     gossip.is_unpaced = mesh.pace_forwards == Some(false);
     gossip.chunk_bytes =
         check_range("chunk_size", mesh.chunk_size, Size(1024)..=Size(MAX_CHUNK_BYTES.into()))?.0 as u32;
@@ -199,10 +199,16 @@ fn apply_gossip(gossip: &mut GossipConfig, network: &NetworkSettings, timing: &T
     let lazy_degree = mesh.lazy_degree.unwrap_or(gossip.get_default_lazy_degree());
     gossip.lazy_degree = check_range("lazy_degree", lazy_degree, 0..=MAX_PEER_COUNT)?;
     let slot = timing.slot_duration;
-    let heartbeat = mesh.heartbeat.map_or(Duration(slot * 7 / 120), |heartbeat| heartbeat.to_duration(slot));
-    gossip.heartbeat = check_range("heartbeat", heartbeat, Duration(slot / 1000)..=Duration(slot))?.0;
-    let timeout = mesh.forward_timeout.map_or(Duration(slot / 12), |timeout| timeout.to_duration(slot));
-    gossip.forward_timeout = check_range("forward_timeout", timeout, Duration(0)..=Duration(100 * slot))?.0;
+    let real_world_slot = settings.select_default(7, settings.get_scaled_real_world_slot().0, slot);
+    gossip.second = (real_world_slot != slot).then_some(real_world_slot / 12);
+    let resolve_time = |key, time: Option<SlotTime>, default_milliseconds, min_duration: Nanos| match time {
+        Some(time) => check_range(key, time.to_duration(slot), Duration(min_duration)..=Duration(100 * slot)),
+        None => Ok(Duration(gossip.scale_milliseconds(timing, default_milliseconds).max(min_duration))),
+    };
+    (gossip.heartbeat, gossip.forward_timeout) = (
+        resolve_time("heartbeat", mesh.heartbeat, 700, slot / 1000)?.0,
+        resolve_time("forward_timeout", mesh.forward_timeout, 1000, 0)?.0,
+    );
     gossip.stripe_count = check_range("stripe_count", mesh.stripe_count, 1..=MAX_STRIPE_COUNT)?;
     Ok(())
 }

@@ -369,14 +369,14 @@ define_table! {
         degree_high: Option<u32> = None,
         /// D_lazy: peers outside the mesh that get announcements. Default: a quarter of them, and at least 6.
         lazy_degree: Option<u32> = None,
-        /// The heartbeat interval. Default: 7/120 of the slot, which is gossipsub's 0.7s in a 12s slot.
+        /// The heartbeat interval. Default: Ethereum's 0.7s, divided by the speedup.
         heartbeat: Option<SlotTime> = None,
-        /// `whole` drops a forward that would wait this long behind another message. Default: 1/12 of the slot.
+        /// `whole` drops a forward that would wait this long behind another message. Default: 1s, divided by the speedup.
         forward_timeout: Option<SlotTime> = None,
         /// The implementation of gossipsub to follow where they differ.
         library: LibraryName = LibraryName::RustLibp2p,
-        /// Under `whole` the publisher sends to as many peers as its uplink serves in a heartbeat, and not only to
-        /// `degree`. Default: that of `library`, which is true for `rust-libp2p` only.
+        /// Under `whole` the publisher sends to all its peers, and not only to `degree`. Default: that of `library`, which
+        /// is false for `go-libp2p` only.
         flood_publish: Option<bool> = None,
         /// Validators delay the forwards that would hold up their votes and the next block. With `false` they write
         /// every forward at once, as gossipsub does. Default: true.
@@ -537,12 +537,13 @@ pub enum GossipName {
 }
 
 /// `rust-libp2p` requests a message from one announcer at a time. `go-libp2p` requests it from every announcer, and has
-/// larger meshes.
+/// larger meshes. `nim-libp2p` is like `rust-libp2p`, but floods only the peers that its uplink serves in a heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum LibraryName {
     RustLibp2p,
     GoLibp2p,
+    NimLibp2p,
 }
 
 /// `tcp` has slow start on a new connection and after idle time; `tcp-warm` has it on a new connection only; `ideal` has

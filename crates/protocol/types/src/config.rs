@@ -196,9 +196,17 @@ pub struct GossipConfig {
     /// (journal/decisions/strategies.md).
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_unpaced: bool,
+    /// The protocol time that stands for one second in gossipsub's constants; `None` for a twelfth of the slot.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub second: Option<Nanos>,
 }
 
 impl GossipConfig {
+    /// Converts one of gossipsub's constants, in real-world `milliseconds`, to protocol time.
+    pub fn scale_milliseconds(&self, timing: &Timing, milliseconds: i64) -> Nanos {
+        self.second.map_or(timing.slot_duration * milliseconds / 12_000, |second| second * milliseconds / 1000)
+    }
+
     /// Returns libp2p's D_lazy, or its gossip factor times the peers outside the mesh if that is more.
     pub fn get_default_lazy_degree(&self) -> u32 {
         ((self.peer_count - self.mesh_degree) / 4).max(6)
@@ -211,6 +219,7 @@ pub enum GossipsubLibrary {
     #[default]
     Rust,
     Go,
+    Nim,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -427,6 +436,7 @@ impl Config {
                 has_flood_publishing: true,
                 round_trip_time: 0,
                 is_unpaced: false,
+                second: None,
             },
             transport: TransportModel::Ideal,
             congestion_control: CongestionControl::Reno,

@@ -149,6 +149,21 @@ fn shorter_slot_scales_every_timer() {
 }
 
 #[test]
+fn timers_of_gossipsub_follow_the_speedup_from_version_7() {
+    for (format_version, expected_ms) in [(7, [700, 1000, 3000]), (6, [350, 500, 1500])] {
+        let text = format!("format_version = {format_version}\ntiming = {{ slot = '6s', speedup = 1 }}");
+        let Config { timing, gossip, .. } = create_config(&parse_scenario(&text));
+        let timers = [gossip.heartbeat, gossip.forward_timeout, gossip.scale_milliseconds(&timing, 3000)];
+        assert_eq!(timers.map(|time| time / 1_000_000), expected_ms, "format_version = {format_version}");
+    }
+}
+
+#[test]
+fn node_can_have_the_200_peers_of_published_studies() {
+    assert_eq!(create_config(&parse_scenario("network.mesh.peer_count = 200")).gossip.peer_count, 200);
+}
+
+#[test]
 fn custom_network_sets_latency_and_per_node_bandwidth() {
     let scenario = parse_scenario(
         "[network]

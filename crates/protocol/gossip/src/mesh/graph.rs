@@ -94,7 +94,7 @@ impl Graph {
     fn connect_nodes(&mut self, gossip: &GossipConfig, node: NodeId, peer: NodeId, is_graftable: bool) {
         let sizes = [node, peer].map(|end| self.count_mesh_peers(end));
         let is_in_mesh = is_graftable
-            && gossip.library == GossipsubLibrary::Rust
+            && gossip.library != GossipsubLibrary::Go
             && sizes.iter().any(|&size| size < gossip.mesh_degree_low)
             && sizes.iter().all(|&size| size < gossip.mesh_degree_high);
         self.add_connection(node, peer, is_in_mesh, is_graftable);

@@ -11,8 +11,8 @@ use graph::Connection;
 use slotsim_state::Saveable;
 use slotsim_types::{Context, GossipMessage, Message, NodeId, PayloadId, Slot, derive_random};
 
-/// Slots for which a pruned peer is not grafted: gossipsub's 60 s, in slots of 12 s.
-const BACKOFF_SLOT_COUNT: u64 = 5;
+/// The time for which a pruned peer is not grafted (`prune_backoff`).
+const BACKOFF_MILLISECONDS: i64 = 60_000;
 
 /// New peers that a node grafts after a slot whose payload did not reach it.
 const RECONNECT_PEER_COUNT: usize = 2;
@@ -175,8 +175,11 @@ impl Mesh {
         if mesh_size >= gossip.mesh_degree_low {
             return;
         }
+        let timing = &context.config.timing;
+        let backoff_slot_count =
+            (gossip.scale_milliseconds(timing, BACKOFF_MILLISECONDS) / timing.slot_duration) as u64;
         let is_eligible =
-            |peer: &Peer| peer.pruned_in.is_none_or(|pruned_in| slot.0.abs_diff(pruned_in.0) > BACKOFF_SLOT_COUNT);
+            |peer: &Peer| peer.pruned_in.is_none_or(|pruned_in| slot.0.abs_diff(pruned_in.0) > backoff_slot_count);
         let graft_count = gossip.mesh_degree.saturating_sub(mesh_size) as usize;
         let mut indices =
             self.sample_non_mesh(context, "gossip/graft", graft_count, |peer| peer.is_graftable && is_eligible(peer));

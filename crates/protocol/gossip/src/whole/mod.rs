@@ -9,14 +9,14 @@ use crate::{
     Topic,
     members::{get_transmission_time, get_uplink},
     mesh::{BackupRelays, Graph, Mesh},
-    router::{Entry, Strategy},
+    router::{Entry, Strategy, get_repair_timer},
 };
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Context, GossipConfig, GossipMessage, GossipTimer, GossipsubLibrary, Message, Nanos, NodeId, NodeTime, Slot, Timer,
+    Config, Context, GossipMessage, GossipTimer, GossipsubLibrary, Message, Nanos, NodeId, NodeTime, Slot, Timer,
     derive_index,
 };
-use uploads::Uploads;
+use uploads::{QueuedForwards, Uploads};
 
 /// Heartbeats at which a payload is announced (`history_gossip`).
 const ANNOUNCEMENT_COUNT: u8 = 3;
@@ -24,8 +24,11 @@ const ANNOUNCEMENT_COUNT: u8 = 3;
 /// IWANTs of one peer for one payload that are answered (`gossip_retransmission`).
 const MAX_RETRANSMISSION_COUNT: usize = 3;
 
-/// Heartbeats for which an IWANT suppresses further ones (`iwant_followup_time`: 3 s, with heartbeats of 0.7 s).
-const IWANT_HEARTBEAT_COUNT: Nanos = 4;
+/// The time for which an IWANT suppresses further ones (`iwant_followup_time`).
+const IWANT_TIMEOUT_MILLISECONDS: i64 = 3000;
+
+/// rust-libp2p's `IDONTWANT_TIMEOUT`.
+const IDONTWANT_TIMEOUT_MILLISECONDS: i64 = 3000;
 
 #[derive(Saveable)]
 pub(crate) struct Whole {
@@ -44,12 +47,13 @@ pub(crate) struct State {
     /// The recipient and time of each IWANT that this node sent.
     requests: Vec<(NodeId, NodeTime)>,
     remaining_announcement_count: u8,
+    queued_forwards: QueuedForwards,
 }
 
 impl State {
     /// Returns whether `peer` has sent an IDONTWANT that has not expired.
     fn is_unwanted_by(&self, context: &Context, peer: NodeId) -> bool {
-        let lifetime = get_idontwant_lifetime(&context.config.gossip);
+        let lifetime = get_idontwant_lifetime(context.config);
         self.holders
             .iter()
             .any(|&(holder, received_at)| holder == peer && !context.has_timed_out(received_at, lifetime))
@@ -59,30 +63,34 @@ impl State {
     fn should_request(&self, context: &Context, announcer: NodeId) -> bool {
         let gossip = &context.config.gossip;
         let request_count = self.requests.iter().filter(|&&(peer, _)| peer == announcer).count();
-        let is_expired = |&(_, sent_at): &(NodeId, NodeTime)| {
-            context.has_timed_out(sent_at, IWANT_HEARTBEAT_COUNT * gossip.heartbeat)
-        };
+        let timeout = gossip.scale_milliseconds(&context.config.timing, IWANT_TIMEOUT_MILLISECONDS);
+        let is_expired = |&(_, sent_at): &(NodeId, NodeTime)| context.has_timed_out(sent_at, timeout);
         request_count < MAX_RETRANSMISSION_COUNT
             && (gossip.library == GossipsubLibrary::Go || self.requests.last().is_none_or(is_expired))
     }
 }
 
-fn get_idontwant_lifetime(gossip: &GossipConfig) -> Nanos {
+fn get_idontwant_lifetime(Config { gossip, timing, .. }: &Config) -> Nanos {
     match gossip.library {
-        // 3 s, with heartbeats of 0.7 s.
-        GossipsubLibrary::Rust => gossip.heartbeat * 30 / 7,
+        GossipsubLibrary::Rust | GossipsubLibrary::Nim => {
+            gossip.scale_milliseconds(timing, IDONTWANT_TIMEOUT_MILLISECONDS)
+        }
         GossipsubLibrary::Go => gossip.heartbeat * 3,
     }
 }
 
-/// Returns the peers that the publisher of `length` bytes sends to, unless its mesh has more. Flooding is limited to what
-/// the uplink sends in one heartbeat, as in nim-libp2p. Without a limit, a slow publisher's uploads would all end late.
+/// Returns the peers that the publisher of `length` bytes sends to, unless its mesh has more. Only nim-libp2p limits
+/// flooding, to what the uplink sends in one heartbeat.
 fn get_publishing_degree(context: &Context, length: u32) -> usize {
     let gossip = &context.config.gossip;
     let upload_time =
         get_transmission_time(context.config, length.into(), get_uplink(context.config, context.node)).max(1);
-    let flood_count = if gossip.has_flood_publishing { gossip.heartbeat / upload_time } else { 0 };
-    flood_count.max(gossip.mesh_degree.into()) as usize
+    let flood_count = match gossip.library {
+        _ if !gossip.has_flood_publishing => 0,
+        GossipsubLibrary::Nim => (gossip.heartbeat / upload_time) as usize,
+        GossipsubLibrary::Rust | GossipsubLibrary::Go => usize::MAX,
+    };
+    flood_count.max(gossip.mesh_degree as usize)
 }
 
 impl Whole {
@@ -113,7 +121,7 @@ impl Whole {
             recipients.retain(|peer| !validators.contains(peer));
             recipients.splice(..0, validators);
         }
-        self.uploads.send_payload(context, &entry.assembly, recipients);
+        self.uploads.send_payload(context, &entry.assembly, &mut entry.state.queued_forwards, recipients);
         entry.state.remaining_announcement_count = ANNOUNCEMENT_COUNT;
         self.schedule_heartbeat(context);
     }
@@ -188,6 +196,10 @@ impl Strategy for Whole {
             (GossipMessage::IDontWant(_), Some(Entry { state, .. })) => {
                 state.holders.retain(|&(holder, _)| holder != from);
                 state.holders.push((from, context.now));
+                // The published runs of go-libp2p have the duplicates of forwards that are not withdrawn.
+                if context.config.gossip.library != GossipsubLibrary::Go {
+                    state.queued_forwards.withdraw_forwards(from);
+                }
             }
             (GossipMessage::IHave(id), Some(Entry { assembly, state, .. }))
                 if !assembly.is_complete() && state.should_request(context, from) =>
@@ -199,7 +211,7 @@ impl Strategy for Whole {
                 let served_count = state.served_peers.iter().filter(|&&peer| peer == from).count();
                 if served_count < MAX_RETRANSMISSION_COUNT && !state.is_unwanted_by(context, from) {
                     state.served_peers.push(from);
-                    self.uploads.send_payload(context, assembly, vec![from]);
+                    self.uploads.send_payload(context, assembly, &mut state.queued_forwards, vec![from]);
                 }
             }
             _ => {}
@@ -210,7 +222,11 @@ impl Strategy for Whole {
         match timer {
             GossipTimer::Heartbeat => self.handle_heartbeat(context, entries),
             GossipTimer::Overdue(slot) => self.backup_relays.send_requests(context, entries, slot),
-            GossipTimer::Repair { .. } => {}
+            GossipTimer::Repair { .. } => {
+                for entry in entries.iter_mut().filter(|entry| get_repair_timer(&entry.assembly.id) == timer) {
+                    self.uploads.handle_timer(context, &entry.assembly, &mut entry.state.queued_forwards);
+                }
+            }
         }
     }
 

@@ -63,6 +63,19 @@ impl Fixture {
             .collect()
     }
 
+    /// Runs the timers among the outputs that start the queued forwards of `whole`, and those that they set.
+    fn start_queued_forwards(&mut self) {
+        let is_due = |output: &mut Output| {
+            matches!(output, Output::SetTimer { timer: Timer::Gossip(GossipTimer::Repair { .. }), .. })
+        };
+        while let Some(Output::SetTimer { at, timer: Timer::Gossip(timer) }) =
+            { self.outputs.extract_if(.., is_due).next() }
+        {
+            self.now = at;
+            self.call_handler(|gossip, context| gossip.handle_timer(context, timer));
+        }
+    }
+
     /// Clears the outputs, and returns the number of chunks among them.
     fn take_sent_chunk_count(&mut self) -> usize {
         let is_chunk =
@@ -169,6 +182,9 @@ fn bounds_the_chunks_served_to_one_peer() {
             fixture.receive_message(PEER, GossipMessage::Request { payload: payload.id, first_index: 0, chunks: 1 });
             fixture.receive_message(PEER, GossipMessage::IWant(payload.id));
         }
+        if mode == GossipMode::Whole {
+            fixture.start_queued_forwards();
+        }
         assert_eq!(fixture.take_sent_chunk_count(), expected_chunk_count, "{mode:?}");
     }
 }
@@ -182,9 +198,29 @@ fn drops_a_forward_that_would_wait_beyond_the_timeout() {
         let payload = fixture.build_payload(slot, 2_000_000);
         fixture.expect_payload(payload.id);
         fixture.receive_chunks(BUILDER, &payload);
+        fixture.start_queued_forwards();
         fixture.take_sent_chunk_count() > 0
     });
     assert_eq!(is_forwarded, [true, false, true]);
+}
+
+#[test]
+fn idontwant_withdraws_a_forward_that_waits_behind_another_message() {
+    let chunk_counts = [false, true].map(|has_idontwant| {
+        let mut fixture = Fixture::new(GossipMode::Whole);
+        let payloads = [1000, 2000].map(|length| fixture.build_payload(5, length));
+        for payload in &payloads {
+            fixture.outputs.clear();
+            fixture.expect_payload(payload.id);
+            fixture.receive_chunks(BUILDER, payload);
+        }
+        if has_idontwant {
+            fixture.receive_message(PEER, GossipMessage::IDontWant(payloads[1].id));
+        }
+        fixture.start_queued_forwards();
+        fixture.take_sent_chunk_count()
+    });
+    assert_eq!(chunk_counts[0], chunk_counts[1] + 1);
 }
 
 #[test]
@@ -234,14 +270,19 @@ fn only_go_libp2p_requests_from_every_announcer_and_at_most_three_times() {
 }
 
 #[test]
-fn publisher_floods_as_many_peers_as_its_uplink_serves_in_a_heartbeat() {
+fn only_nim_libp2p_limits_flooding_to_the_peers_that_its_uplink_serves_in_a_heartbeat() {
     // With D = 3 most of the node's 23 peers are outside its mesh. At 8 Mbit/s, a heartbeat serves 10 peers.
-    for (has_flood_publishing, uplink, expected_count) in
-        [(false, 1 << 30, 3), (true, 8_000_000, 10), (true, 1 << 30, 23)]
-    {
+    for (library, has_flood_publishing, uplink, expected_count) in [
+        (GossipsubLibrary::Rust, false, 1 << 30, 3),
+        (GossipsubLibrary::Rust, true, 8_000_000, 23),
+        (GossipsubLibrary::Go, true, 8_000_000, 23),
+        (GossipsubLibrary::Nim, true, 8_000_000, 10),
+        (GossipsubLibrary::Nim, true, 1 << 30, 23),
+    ] {
         let mut fixture = Fixture::new(GossipMode::Whole);
         let config = Arc::make_mut(&mut fixture.config);
         (config.gossip.mesh_degree_low, config.gossip.mesh_degree, config.gossip.mesh_degree_high) = (1, 3, 3);
+        config.gossip.library = library;
         (config.gossip.has_flood_publishing, config.placements[0].uplink_bits_per_second) =
             (has_flood_publishing, uplink);
         fixture.gossip = PayloadGossip::new(Arc::new(Overlay::new(config)), config, NodeId(0));

@@ -124,9 +124,11 @@ impl Network {
         config.timing.relay_timeout *= 10;
         let gossip = &mut config.gossip;
         (gossip.mode, gossip.heartbeat, gossip.forward_timeout) = (GossipMode::Whole, 700 * MILLISECOND, SECOND);
+        gossip.second = Some(SECOND);
         match self {
             RustLibp2p => gossip.has_flood_publishing = false,
             Waku => {
+                gossip.library = GossipsubLibrary::Nim;
                 (gossip.mesh_degree, gossip.mesh_degree_low, gossip.peer_count, gossip.heartbeat) = (6, 4, 50, SECOND)
             }
             GoLibp2p => {
