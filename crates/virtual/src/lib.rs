@@ -48,7 +48,7 @@ pub use fork::{fork, replay_with_trace};
 pub use guiding_run::{GuideState, GuidingRun, NodeOrder, run_guide};
 pub use input_log::apply_input_log;
 pub use memory::check_memory;
-pub use pilots::calibrate_bids;
+pub use pilots::{PilotCache, PilotCost, calibrate_bids};
 pub use reporting::{ReadSchedule, generate_reports};
 pub use resume::{EarlierResults, ResumeOutcome, resume};
 pub use setup::NodeWrapper;
@@ -73,7 +73,11 @@ pub struct RunOptions<'a> {
     pub on_progress: Option<&'a mut dyn FnMut(RunProgress)>,
     /// Called with the description of each long pilot of [`calibrate_bids`] before it starts, and with its next slot every 10 s.
     pub on_long_pilot: Option<&'a mut dyn FnMut(String)>,
-    /// Once it is true, the run ends after the current slot and is marked incomplete.
+    /// Holds the pilots that this run shares with others.
+    pub pilot_cache: Option<&'a PilotCache>,
+    /// [`calibrate_bids`] sets it, and the run adds it to its own cost.
+    pub pilot_cost: PilotCost,
+    /// Once it is true, the run ends with the last slot that was checked, or else the first, and is marked incomplete.
     pub interrupt: Option<&'a AtomicBool>,
     /// Sees every report of every node, in each node's order. It makes the run use one thread.
     pub observer: Option<Observer<'a>>,

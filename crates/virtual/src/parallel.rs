@@ -13,13 +13,20 @@ use crate::{
     supervisor::Supervisor,
     worker::Worker,
 };
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, TryRecvError};
 use slotsim_results::EventCollector;
 use slotsim_types::{Nanos, Slot};
-use std::{ops::ControlFlow, thread, time::Instant};
+use std::{
+    ops::ControlFlow,
+    thread,
+    time::{Duration, Instant},
+};
 
 /// The workers may be this many slots ahead of the checker.
 const PIPELINE_DEPTH: usize = 4;
+
+/// How often the checker looks for an interrupt while it waits for the workers.
+const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What a worker hands to the checker at the end of a slot. The checker returns it for reuse.
 struct SlotBatch {
@@ -38,6 +45,8 @@ struct Lane<'a, 'run> {
     worker: &'a mut Worker<'run>,
     finished_batches: Sender<SlotBatch>,
     spare_batches: Receiver<SlotBatch>,
+    /// It carries nothing, and disconnects when the checker returns.
+    checker_connection: Receiver<()>,
 }
 
 /// Simulates and checks slots until a checkpoint is due, or with `Break` until the run ends.
@@ -48,16 +57,26 @@ pub fn run_workers(
 ) -> Result<ControlFlow<()>> {
     let (setup, lookahead, slot) = (supervisor.setup, supervisor.image.placement.lookahead, supervisor.next_slot);
     let (mut lanes, mut channels) = (Vec::new(), Vec::new());
+    let (connection_guard, checker_connection) = crossbeam_channel::bounded(1);
     for (index, worker) in workers.iter_mut().enumerate() {
         let (finished_batches, finished_receiver) = crossbeam_channel::bounded(PIPELINE_DEPTH);
         let (spare_sender, spare_batches) = crossbeam_channel::bounded(PIPELINE_DEPTH);
-        lanes.push(Lane { index, slot, is_finished: false, worker, finished_batches, spare_batches });
+        let checker_connection = checker_connection.clone();
+        lanes.push(Lane {
+            index,
+            slot,
+            is_finished: false,
+            worker,
+            finished_batches,
+            spare_batches,
+            checker_connection,
+        });
         channels.push((finished_receiver, spare_sender));
     }
     thread::scope(|scope| {
         scope.spawn(move || run_periods(lanes, governor, setup, lookahead));
         // Dropping the channels on return stops the workers.
-        let channels = channels;
+        let (channels, _connection_guard) = (channels, connection_guard);
         // The workers have received a batch for each slot before `end_slot`.
         let (mut batches, mut end_slot, mut is_last) = (Vec::new(), slot, false);
         while !is_last || supervisor.next_slot < end_slot {
@@ -71,7 +90,9 @@ pub fn run_workers(
                     spares.send(SlotBatch { is_last, ..batch }).expect("a worker thread panicked");
                 }
             }
-            batches = channels.iter().map(|(finished, _)| finished.recv().expect("a worker thread panicked")).collect();
+            let received = channels.iter().map(|(finished, _)| receive_batch(finished, supervisor)).collect();
+            let Some(received) = received else { return Ok(ControlFlow::Break(())) };
+            batches = received;
             for (batch, image) in batches.iter_mut().zip(&mut supervisor.image.workers) {
                 std::mem::swap(&mut batch.image, image);
             }
@@ -81,6 +102,17 @@ pub fn run_workers(
         }
         Ok(ControlFlow::Continue(()))
     })
+}
+
+/// Returns `None` if an interrupt ends the run first.
+fn receive_batch(finished_batches: &Receiver<SlotBatch>, supervisor: &Supervisor) -> Option<SlotBatch> {
+    loop {
+        match finished_batches.recv_timeout(INTERRUPT_POLL_INTERVAL) {
+            Err(RecvTimeoutError::Timeout) if supervisor.must_abandon_slot() => return None,
+            Err(RecvTimeoutError::Timeout) => {}
+            result => return Some(result.expect("a worker thread panicked")),
+        }
+    }
 }
 
 /// Simulates up to the last batch, in periods that each have a fixed number of threads.
@@ -110,6 +142,9 @@ fn run_thread(
     let _guard = ExchangeGuard(exchange);
     let (mut round, mut is_stopping) = (0, false);
     while !lanes[0].is_finished && !is_stopping {
+        if lanes[0].checker_connection.try_recv() == Err(TryRecvError::Disconnected) {
+            return None;
+        }
         round += 1;
         let requests_stop = monitor.poll_period_end();
         for lane in lanes.iter_mut() {

@@ -30,7 +30,7 @@ use std::{
 const MIN_NODES_PER_WORKER: usize = 64;
 
 /// Returns the number of workers. With more than one, the checker takes one of the threads.
-fn choose_worker_count(thread_count: Option<usize>, node_count: usize) -> usize {
+pub fn choose_worker_count(thread_count: Option<usize>, node_count: usize) -> usize {
     let worker_count = match thread_count {
         Some(thread_count) => thread_count.saturating_sub(1).max(thread_count.min(2)),
         None if node_count < 4 * MIN_NODES_PER_WORKER => 1,
@@ -66,6 +66,9 @@ pub fn simulate(
         supervisor.checkpoint_timer.expire_deadline();
     }
     let mut nodes = start.map(|state| load_run(state, &mut supervisor)).transpose()?;
+    let (mut usage, pilots) = (supervisor.measure_usage(), options.pilot_cost);
+    (usage.wall_time, usage.cpu_time) = (usage.wall_time + pilots.wall_time, usage.cpu_time + pilots.cpu_time);
+    supervisor.set_usage(usage);
     thread::scope(|scope| {
         let writer = directory.map(|directory| spawn_writer(scope, directory, first_slot)).transpose()?;
         let mut segment_counts = None;
@@ -154,7 +157,7 @@ fn finish_run(mut supervisor: Supervisor, segment_counts: Option<SegmentCounts>)
     Ok(RunOutcome { summary, rows, statuses: supervisor.statuses, unanswered_request_slot })
 }
 
-fn get_core_count() -> usize {
+pub fn get_core_count() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
 }
 
@@ -167,7 +170,9 @@ fn run_to_checkpoint(
     let [worker] = workers else { return parallel::run_workers(workers, governor, supervisor) };
     loop {
         let slot = supervisor.next_slot;
-        worker.run_slot(slot);
+        if worker.run_slot_until(slot, || supervisor.must_abandon_slot()).is_break() {
+            return Ok(ControlFlow::Break(()));
+        }
         worker.fill_image(slot, &mut supervisor.image.workers[0]);
         let flow = supervisor.check_slot([&mut worker.engine.collector])?;
         if flow.is_break() || supervisor.checkpoint_timer.is_due_at(slot + 1) {

@@ -117,8 +117,16 @@ impl<'a> Supervisor<'a> {
                 results: self.recorder.get_progress(),
             });
         }
-        let is_interrupted = self.interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed));
-        if is_interrupted || self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if self.is_interrupted() || self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed))
+    }
+
+    /// Returns whether an interrupt ends the run within the current slot. The final audit needs the image of an earlier one.
+    pub fn must_abandon_slot(&self) -> bool {
+        self.is_interrupted() && self.image.workers.iter().any(|worker| !worker.disks.is_empty())
     }
 
     /// The run outlasts its `extra_slots` while the verdict on a recovery or a retrieval is open. A pilot has no verdicts.
@@ -149,6 +157,6 @@ impl<'a> Supervisor<'a> {
     }
 }
 
-fn read_cpu_time(has_threads: bool) -> Duration {
+pub fn read_cpu_time(has_threads: bool) -> Duration {
     if has_threads { cpu_time::ProcessTime::now().as_duration() } else { cpu_time::ThreadTime::now().as_duration() }
 }

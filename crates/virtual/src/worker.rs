@@ -14,6 +14,10 @@ use engine::WorkerEngine;
 use slotsim_machine::{Engine, EventKind, Machine, fill_input, iter_retrieval_events};
 use slotsim_results::EventCollector;
 use slotsim_types::{NodeId, ProtocolTime, Slot};
+use std::ops::ControlFlow;
+
+/// How often a slot checks for an interrupt. With 100,000 validators, a slot takes seconds.
+const STEPS_PER_SLOT: i64 = 256;
 
 pub struct HandledEvent {
     pub node_index: u32,
@@ -127,6 +131,20 @@ impl<'a> Worker<'a> {
     pub fn run_slot(&mut self, slot: Slot) {
         self.run_until(self.setup.model.config.get_slot_start(slot + 1));
         self.finish_slot(slot);
+    }
+
+    /// Like [`Worker::run_slot`], but leaves the slot unfinished with `Break` once `must_stop` returns true.
+    pub fn run_slot_until(&mut self, slot: Slot, must_stop: impl Fn() -> bool) -> ControlFlow<()> {
+        let config = &self.setup.model.config;
+        let (start, slot_duration) = (config.get_slot_start(slot), config.timing.slot_duration);
+        for step in 1..STEPS_PER_SLOT {
+            self.run_until(start + slot_duration * step / STEPS_PER_SLOT);
+            if must_stop() {
+                return ControlFlow::Break(());
+            }
+        }
+        self.run_slot(slot);
+        ControlFlow::Continue(())
     }
 
     /// Copies the nodes' state at the end of `slot` to `image`.

@@ -61,6 +61,7 @@ pub struct OpenRun<'a> {
     /// Whether an earlier process has started the recording.
     pub is_resumed: bool,
     pub started_at: Instant,
+    pub pilot_cpu_time: Duration,
 }
 
 struct Coordinator<'a> {
@@ -75,6 +76,7 @@ struct Coordinator<'a> {
     cluster_client: Option<Arc<ClusterClient>>,
     options: RunOptions<'a>,
     started_at: Instant,
+    pilot_cpu_time: Duration,
     is_resumed: bool,
     are_disks_checked: bool,
     /// `None` if the run has had a generation.
@@ -155,6 +157,7 @@ impl OpenRun<'_> {
             cluster_client,
             options,
             started_at,
+            pilot_cpu_time: self.pilot_cpu_time,
             is_resumed: self.is_resumed,
             are_disks_checked: false,
             recorded_run,
@@ -237,6 +240,8 @@ impl Coordinator<'_> {
             let wall_seconds =
                 self.started_at.elapsed().as_secs_f64() + previous_duration.unwrap_or(0) as f64 / SECOND as f64;
             let mut report = create_engine_report(&self.genesis.config, plan.clock, &hosts.states);
+            let slot_count = self.scenario.get_final_slot().0 + 1;
+            report.cpu_seconds_per_slot += self.pilot_cpu_time.as_secs_f64() / slot_count as f64;
             report.failures.extend(hosts.stop_cause.clone());
             let log = shared_plan.get_copy().log.clone().unwrap_or_default();
             report.schedule_mismatch_count = log.lineage.iter_mismatches().count() as u64;

@@ -406,6 +406,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
                 has_running_hosts,
                 declared_lost_hosts,
                 is_resumed: true,
+                pilot_cpu_time: Duration::ZERO,
                 started_at,
             },
             options,

@@ -120,14 +120,14 @@ impl PreparedRun {
             }
         }
         let (mut genesis, secrets) = create_genesis(&scenario, addresses)?;
-        let scenario = slotsim_virtual::calibrate_bids(
-            &scenario,
-            &mut slotsim_virtual::RunOptions {
-                on_long_pilot: Some(&mut |description| (options.on_notification)(Notification::Waiting(description))),
-                interrupt: Some(options.interrupt),
-                ..Default::default()
-            },
-        )?;
+        let on_long_pilot = &mut |description| (options.on_notification)(Notification::Waiting(description));
+        let pilot_options = &mut slotsim_virtual::RunOptions {
+            on_long_pilot: Some(on_long_pilot),
+            interrupt: Some(options.interrupt),
+            ..Default::default()
+        };
+        let scenario = slotsim_virtual::calibrate_bids(&scenario, pilot_options)?;
+        let pilot_cpu_time = pilot_options.pilot_cost.cpu_time;
         genesis.calibrated_scenario = Some(scenario.to_toml()).filter(|text| *text != genesis.scenario);
         let own_nodes = iter_nodes(&genesis.config).zip(&secrets).filter(|_| cluster.is_none());
         write_node_files(layout, &genesis, own_nodes)?;
@@ -160,6 +160,7 @@ impl PreparedRun {
             declared_lost_hosts,
             is_resumed: false,
             started_at,
+            pilot_cpu_time,
         }
         .run_to_end(options)
     }

@@ -1,10 +1,12 @@
 //! Measures the proving budget, the late payloads and the decision time in pilot runs, so that a builder's chance is the share
 //! of such blocks that are proven (`journal/decisions/pilot-runs.md`).
 
+mod precision;
 mod release;
 mod sharing;
 
-use self::sharing::{Estimate, SharedEstimates};
+use self::precision::is_error_negligible;
+use self::sharing::{Estimate, MAX_STANDARD_SCORE, SharedEstimates};
 use crate::beliefs::{BeliefSettings, Beliefs};
 use crate::builder_groups::{BuilderGroup, list_builder_groups, sample_winners};
 use crate::periods::{append_period, list_periods};
@@ -16,6 +18,7 @@ use slotsim_values::distribution::Distribution;
 use slotsim_values::selection::{IndexRanges, NodeSet};
 use slotsim_values::units::{Share, Size, SlotTime};
 use std::f64::consts::{FRAC_PI_2, PI};
+use std::sync::Arc;
 
 /// The slots of the pilot that every run has. It tests whether the run's largest payload can be late.
 const SCREENING_SLOT_COUNT: PilotLength = PilotLength { min: 4, max: 8 };
@@ -142,7 +145,7 @@ struct GroupBeliefs {
 
 /// The times over which [`measure_threshold`] searches. They are shares of the slot.
 #[derive(Clone, Copy)]
-struct ThresholdRange {
+struct ThresholdRange<'a> {
     /// The earliest time, and the share of the blocks that are proven with it.
     start: f64,
     start_probability: f64,
@@ -151,10 +154,14 @@ struct ThresholdRange {
     min_time: f64,
     max_time: f64,
     pilot_lengths: &'static [PilotLength],
+    /// The times of the run's blocks, for each speed of the builders, if the threshold decides only their chances.
+    block_times: &'a [Vec<f64>],
+    /// The multiple of the mean's standard error that must be negligible for those blocks before the pilots end early.
+    error_count: f64,
 }
 
-impl ThresholdRange {
-    fn new((min_time, max_time): (f64, f64)) -> ThresholdRange {
+impl ThresholdRange<'_> {
+    fn new((min_time, max_time): (f64, f64)) -> Self {
         ThresholdRange {
             start: 0.0,
             start_probability: 1.0,
@@ -162,7 +169,57 @@ impl ThresholdRange {
             min_time,
             max_time,
             pilot_lengths: &BUDGET_SLOT_COUNTS,
+            block_times: &[],
+            error_count: 1.0,
         }
+    }
+}
+
+/// One period of a run that needs pilots, with the draws that they depend on.
+struct Period {
+    scenario: Scenario,
+    workload: ScenarioWorkload,
+    sizes: Vec<u32>,
+    relevant_times: (f64, f64),
+}
+
+impl Period {
+    /// Returns `None` if the period of `scenario` that has `settings` needs no pilots.
+    fn new(scenario: &Scenario, settings: &Settings) -> Option<Period> {
+        if settings.economics.proving_budget.is_some() || scenario.get_topology().is_host_network() {
+            return None;
+        }
+        // The settings omit fault commands, which a live run receives only after its calibration.
+        let scenario = resolve_variant(settings.clone());
+        let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
+        let sizes = Vec::from_iter((1..=settings.slots).map(|slot| workload.get_payload_bytes(Slot(slot))));
+        let (min_time, max_time) = workload.compute_relevant_budgets(settings.slots);
+        let relevant_times = [min_time, max_time].map(|time| time / settings.timing.slot.0 as f64).into();
+        Some(Period { scenario, workload, sizes, relevant_times })
+    }
+
+    fn measure_beliefs<E>(
+        &self,
+        group: &BuilderGroup,
+        shared: &mut SharedEstimates,
+        run_pilot: &mut PilotRunner<E>,
+    ) -> Result<Option<GroupBeliefs>, E> {
+        let Period { scenario, workload, sizes, relevant_times } = self;
+        Calibration { scenario, workload, sizes, relevant_times: *relevant_times, group, shared, run_pilot }
+            .measure_beliefs()
+    }
+}
+
+/// The pilots of one group of builders in one period. Each depends on the earlier ones, and hardly ever on another sequence.
+pub struct PilotSequence {
+    period: Arc<Period>,
+    group: BuilderGroup,
+}
+
+impl PilotSequence {
+    /// Calls `run_pilot` as [`Scenario::calibrate_bids`] is likely to, so that the caller can compute those results in advance.
+    pub fn run_pilots<E>(&self, mut run_pilot: impl FnMut(&Scenario) -> Result<Vec<PilotResult>, E>) -> Result<(), E> {
+        self.period.measure_beliefs(&self.group, &mut SharedEstimates::default(), &mut run_pilot).map(drop)
     }
 }
 
@@ -175,9 +232,8 @@ impl Scenario {
     ) -> Result<Scenario, E> {
         let (mut calibrated, mut first_slot, mut has_measured) = (None, 0, false);
         for (end_slot, mut settings) in list_periods(self.get_settings()) {
-            if settings.economics.proving_budget.is_none() && !self.get_topology().is_host_network() {
-                // The settings omit fault commands, which a live run receives only after its calibration.
-                let economics = calibrate_period(&resolve_variant(settings.clone()), &mut run_pilot)?;
+            if let Some(period) = Period::new(self, &settings) {
+                let economics = calibrate_period(&period, &mut run_pilot)?;
                 has_measured |= economics != settings.economics;
                 settings.economics = economics;
             }
@@ -189,19 +245,25 @@ impl Scenario {
             None => self.clone(),
         })
     }
+
+    /// Returns the parts of [`Scenario::calibrate_bids`] that can run in parallel.
+    pub fn list_pilot_sequences(&self) -> Vec<PilotSequence> {
+        let periods =
+            list_periods(self.get_settings()).into_iter().filter_map(|(_, settings)| Period::new(self, &settings));
+        let list_sequences = |period: Arc<Period>| {
+            let groups = list_builder_groups(&period.scenario, &period.workload);
+            groups.into_iter().map(move |group| PilotSequence { period: period.clone(), group })
+        };
+        periods.map(Arc::new).flat_map(list_sequences).collect()
+    }
 }
 
-/// Returns the `economics` of `scenario` with the results of each group's pilots.
-fn calibrate_period<E>(scenario: &Scenario, run_pilot: &mut PilotRunner<E>) -> Result<EconomicsSettings, E> {
-    let (settings, workload) =
-        (scenario.get_settings(), &scenario.create_workload(&scenario.create_shared_fault_schedule()));
-    let sizes = &Vec::from_iter((1..=settings.slots).map(|slot| workload.get_payload_bytes(Slot(slot))));
-    let (min_time, max_time) = workload.compute_relevant_budgets(settings.slots);
-    let relevant_times = [min_time, max_time].map(|time| time / settings.timing.slot.0 as f64).into();
-    let (mut groups, shared) = (list_builder_groups(scenario, workload), &mut SharedEstimates::default());
-    let mut measure_beliefs = |group: &BuilderGroup| {
-        Calibration { scenario, workload, sizes, relevant_times, group, shared, run_pilot }.measure_beliefs()
-    };
+/// Returns the `economics` of `period` with the results of each group's pilots.
+fn calibrate_period<E>(period: &Period, run_pilot: &mut PilotRunner<E>) -> Result<EconomicsSettings, E> {
+    let settings = period.scenario.get_settings();
+    let (mut groups, shared) =
+        (list_builder_groups(&period.scenario, &period.workload), &mut SharedEstimates::default());
+    let mut measure_beliefs = |group: &BuilderGroup| period.measure_beliefs(group, shared, run_pilot);
     let mut beliefs = groups.iter().map(&mut measure_beliefs).collect::<Result<Vec<_>, E>>()?;
     // A group wins more slots than in its pilots if the others bid less, and its uplink can then have a longer backlog.
     loop {
@@ -277,19 +339,38 @@ impl<'a, E> Calibration<'a, E> {
         Ok(self.run_trials(blocks, false)?.into_iter().map(|result| result.outcome).collect())
     }
 
-    /// Returns `None` if [`Self::measure_budget`] does.
+    /// Returns `None` if no builder of the group reads its beliefs, or if [`Self::measure_budget`] does.
     fn measure_beliefs(&mut self) -> Result<Option<GroupBeliefs>, E> {
+        if self.group.builders.iter().all(|builder| self.workload.is_naive(builder)) {
+            return Ok(None);
+        }
         let Some(budget) = self.measure_budget()? else { return Ok(None) };
         let builders = self.list_rational_builders();
         let rational = if builders.is_empty() { None } else { Some((builders, self.calibrate_release(budget)?)) };
         Ok(Some(GroupBeliefs { budget, rational }))
     }
 
+    /// Returns [`ThresholdRange::block_times`]. It is empty if the pilots are cheap beside the run, or if the budget also
+    /// decides the sizes of blocks.
+    fn list_block_times(&self) -> Vec<Vec<f64>> {
+        let settings = self.scenario.get_settings();
+        if settings.slots as f64 >= FULL_LENGTH_SLOT_COUNT || self.workload.has_partial_blocks() {
+            return Vec::new();
+        }
+        let mut times = self.workload.list_expected_proving_times(settings.slots);
+        times.iter_mut().flatten().for_each(|time| *time /= settings.timing.slot.0 as f64);
+        times
+    }
+
     /// Returns `None` if the estimated budget makes all proofs of the group certain, and no payload is late.
     fn measure_budget(&mut self) -> Result<Option<ProvingBudgetSettings>, E> {
         let (settings, workload, sizes) = (self.scenario.get_settings(), self.workload, self.sizes);
         let (beliefs, has_rational_builder) = (self.get_beliefs(), !self.list_rational_builders().is_empty());
-        let (range, slot_duration) = (ThresholdRange::new(self.relevant_times), settings.timing.slot.0 as f64);
+        let (block_times, slot_duration) = (&self.list_block_times(), settings.timing.slot.0 as f64);
+        // A group can get the estimate of another one that is several errors away.
+        let error_count =
+            if self.group.builders.len() < settings.builders.count as usize { MAX_STANDARD_SCORE } else { 1.0 };
+        let range = ThresholdRange { block_times, error_count, ..ThresholdRange::new(self.relevant_times) };
         // The estimate ignores packet loss and most links, on which the time of a large proof depends.
         let has_small_proofs = self.scenario.create_config(Digest::default()).has_small_proofs();
         let are_proofs_certain = has_small_proofs
@@ -384,22 +465,31 @@ fn measure_threshold<E>(
     run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
 ) -> Result<[Estimate; 2], E> {
     let deadline = compute_deadline_share(settings);
-    let (mut start, mut end, mut mean, mut deviation, mut step) = (range.start, range.end, 0.0, 0.0, 0.0);
-    for slot_count in range.pilot_lengths.iter().map(|length| length.resolve_count(settings)) {
-        step = (end - start) / slot_count as f64;
+    let (mut start, mut end, mut mean, mut deviation, mut error) = (range.start, range.end, 0.0, 0.0, 0.0);
+    for (pilot_index, slot_count) in range.pilot_lengths.iter().map(|length| length.resolve_count(settings)).enumerate()
+    {
+        let step = (end - start) / slot_count as f64;
         let slots = (1..=settings.slots).cycle().take(slot_count).enumerate();
         let blocks =
             Vec::from_iter(slots.map(|(index, slot)| create_block(Slot(slot), start + (index as f64 + 0.5) * step)));
         (mean, deviation) = estimate_threshold(&run_blocks(&blocks)?, start, step, deadline, range.start_probability);
+        // Each trial adds step² p (1 - p) to the variance of the mean, and the last term is that of rounding to a step.
+        let compute_error =
+            |deviation: f64| (step * deviation / PI.sqrt() / range.start_probability + step * step / 12.0).sqrt();
+        error = compute_error(deviation);
         // A few trials can hide the deviation, which grows with the time of a proof's delivery.
-        let margin = (2.5 * deviation).max((deadline - mean).abs() / 2.0) + 1.5 * step;
+        let max_deviation = deviation.max((deadline - mean).abs() / 5.0);
+        let max_error = range.error_count * MEAN_ERROR_FACTOR * compute_error(max_deviation);
+        // The steps of the first pilot are too long to show any deviation.
+        if pilot_index > 0 && is_error_negligible(range.block_times, mean, max_deviation, max_error) {
+            break;
+        }
+        let margin = 2.5 * max_deviation + 1.5 * step;
         (start, end) = ((mean - margin).max(range.start), (mean + margin).min(1.0));
         if range.max_time < start - step || range.min_time > end + step {
             break;
         }
     }
-    // Each trial adds step² p (1 - p) to the variance of the mean, and the last term is that of rounding to a step.
-    let error = (step * deviation / PI.sqrt() / range.start_probability + step * step / 12.0).sqrt();
     // The deviation is √(2π) times the area of half of the trials.
     Ok([
         Estimate { value: mean, error: MEAN_ERROR_FACTOR * error },
@@ -537,7 +627,8 @@ fn convert_share(share: f64) -> SlotTime {
     SlotTime::Share(Share((share.min(1.0) * Share::ONE.0 as f64) as u64))
 }
 
-/// Returns a run that has one slot for each of `blocks`, and none of the faults of `settings`.
+/// Returns a run that has one slot for each of `blocks`, and none of the faults of `settings`. It keeps no setting of the
+/// workload or the economics, so that runs which differ only in those have equal pilots.
 fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
     let slots = blocks.len() as u64;
     let create_hold = |(slot, block): (u64, &PilotBlock)| {
@@ -555,14 +646,17 @@ fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
         )
     };
     (pilot.payload.overrides, pilot.prover.overrides) = (1..).zip(blocks).map(create_overrides).unzip();
-    (pilot.builders.speeds, pilot.builders.strategies, pilot.prover.estimate_error) = Default::default();
+    // The extra slots repeat the last block.
+    pilot.payload.size = pilot.payload.overrides.last().map(|last| last.size.clone());
+    pilot.prover.cost = pilot.prover.overrides.last().expect("a pilot has a block").cost.clone();
+    (pilot.builders.speeds, pilot.builders.strategies, pilot.builders.safety_margin) = Default::default();
+    (pilot.prover.estimate_error, pilot.workload, pilot.economics, pilot.dropped_faults) = Default::default();
     pilot.economics.proving_budget = Some(ProvingBudgetSettings {
         mean: convert_share(1.0),
         deviation: convert_share(0.0),
         late_payloads: None,
         release_probability: None,
     });
-    pilot.economics.overrides.clear();
     pilot.virtual_engine.real_backend = false;
     resolve_variant(pilot)
 }

@@ -42,7 +42,7 @@ mod stakes;
 mod workload;
 
 pub use builtin::{BUILTIN_SCENARIOS, BuiltinScenario, find_builtin_scenario};
-pub use calibration::{PilotOutcome, PilotResult};
+pub use calibration::{PilotOutcome, PilotResult, PilotSequence};
 pub use data_files::{DATA_FILES, LATENCY_FILE, STAKE_FILE, WORKLOAD_FILE};
 pub use economics::draw_base_value;
 pub use file_cache::FileCache;

@@ -228,6 +228,11 @@ impl Scenario {
         self.pilot_plan.is_some()
     }
 
+    /// Returns a hash of everything that decides the results of this pilot.
+    pub fn compute_pilot_key(&self) -> Digest {
+        Digest::compute("slotsim/pilot", &format!("{:?}\n{}", self.pilot_plan, self.to_toml()))
+    }
+
     /// Returns whether this is a pilot whose results must have a [`crate::PilotResult::quorum_time`].
     pub fn needs_quorum_times(&self) -> bool {
         self.pilot_plan.as_ref().is_some_and(|plan| plan.needs_quorum_times)

@@ -298,6 +298,21 @@ impl ScenarioWorkload {
         self.economics.compute_relevant_budgets(min_time, max_time)
     }
 
+    /// Returns the proving times that builders expect for the whole blocks of slots 1 to `slot_count`: one list for each
+    /// distinct speed, and one each for the fastest and the slowest builder that expects a slowdown.
+    pub(crate) fn list_expected_proving_times(&self, slot_count: u64) -> Vec<Vec<f64>> {
+        let mut speeds = Vec::from_iter(self.iter_builders().map(|builder| self.get_speed(builder)));
+        speeds.sort_by(f64::total_cmp);
+        speeds.dedup();
+        let costs = Vec::from_iter((1..=slot_count).map(|slot| self.draw_threshold_cost(Slot(slot))));
+        let (min_times, max_times) = (self.iter_slowed_time_factors(slot_count))
+            .map(|(slot, factors)| (self.draw_threshold_cost(slot), factors))
+            .map(|(cost, (min_factor, max_factor))| (cost * min_factor, cost * max_factor))
+            .unzip();
+        let times = speeds.into_iter().map(|speed| costs.iter().map(|cost| cost / speed).collect());
+        times.chain([min_times, max_times]).filter(|times: &Vec<f64>| !times.is_empty()).collect()
+    }
+
     /// Iterates over the slots up to `slot_count` in which any builders expect a slowdown, with the lowest and the highest ratio
     /// of their expected proving time to the cost. It queries the builders only if the faults of the preceding slots change.
     fn iter_slowed_time_factors(&self, slot_count: u64) -> impl Iterator<Item = (Slot, (f64, f64))> {
@@ -332,6 +347,10 @@ impl ScenarioWorkload {
 
     pub(crate) fn is_rational(&self, builder: NodeId) -> bool {
         self.economics.strategies[self.get_builder_index(builder)] == Strategy::Rational
+    }
+
+    pub(crate) fn is_naive(&self, builder: NodeId) -> bool {
+        self.economics.strategies[self.get_builder_index(builder)] == Strategy::Naive
     }
 
     pub(crate) fn get_win_share(&self, builder: NodeId) -> f64 {

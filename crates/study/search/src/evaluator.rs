@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use slotsim_results::{PromiseStatus, RunDirectory, SlotRow, Summary, escape_formula};
 use slotsim_scenario::Scenario;
 use slotsim_sweep::{Retention, Sample};
-use slotsim_virtual::RunOptions;
+use slotsim_virtual::{PilotCache, RunOptions};
 use std::{
     fs::File,
     path::{Path, PathBuf},
@@ -53,6 +53,7 @@ pub struct EngineEvaluator<'a> {
     goal: Goal,
     options: ExecutionOptions<'a>,
     pool: rayon::ThreadPool,
+    pilot_cache: PilotCache,
     table: csv::Writer<File>,
     runs_path: PathBuf,
     pub run_count: usize,
@@ -79,6 +80,7 @@ impl<'a> EngineEvaluator<'a> {
             goal,
             options,
             pool,
+            pilot_cache: PilotCache::default(),
             table,
             runs_path: output_directory.join("runs"),
             run_count: 0,
@@ -109,6 +111,7 @@ impl<'a> EngineEvaluator<'a> {
             thread_count: Some(1),
             on_progress: Some(&mut |_| on_progress(Progress::SlotFinished)),
             interrupt: Some(interrupt),
+            pilot_cache: Some(&self.pilot_cache),
             ..Default::default()
         };
         let Some(retention) = retention else {

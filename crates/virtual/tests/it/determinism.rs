@@ -2,7 +2,8 @@
 
 use crate::common::{create_faulty_scenario, create_scenario, format_fault};
 use slotsim_results::RunDirectory;
-use slotsim_scenario::Scenario;
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_types::Event;
 use slotsim_virtual::{ENGINE_NAME, Error, RunOptions, RunProgress, check, resume, run, run_in_memory};
 use std::{
     collections::BTreeMap,
@@ -202,4 +203,25 @@ fn check_fails_on_truncated_or_altered_recording() {
     bytes[middle] ^= 1;
     fs::write(&path, &bytes).unwrap();
     assert!(!is_accepted());
+}
+
+#[test]
+fn interrupt_abandons_the_current_slot() {
+    let text = "slots = 10\nvalidators.count = 9\nbuilders.count = 2\npayload.size = '1kB'";
+    let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
+    let (interrupt, mut last_slot, mut frozen_slot) = (&AtomicBool::new(false), 0, 0);
+    let observer = &mut |_, _, event: &Event| match event {
+        Event::Proposed(block) if block.slot.0 == 5 => interrupt.store(true, Ordering::Relaxed),
+        Event::ViewFrozen(view) => frozen_slot = view.block.slot.0,
+        _ => {}
+    };
+    let on_progress = &mut |progress: RunProgress| last_slot = progress.slot.0;
+    let options = RunOptions {
+        interrupt: Some(interrupt),
+        observer: Some(observer),
+        on_progress: Some(on_progress),
+        ..RunOptions::default()
+    };
+    let summary = run_in_memory(&scenario, options).unwrap().summary;
+    assert_eq!((last_slot, frozen_slot, summary.get_exit_status()), (4, 4, 3));
 }

@@ -2,7 +2,7 @@
 //! 1.25, so the sampling errors of separate estimates would decide which of two equal groups wins every slot.
 
 /// The difference, in standard errors, above which two estimates stay separate.
-const MAX_STANDARD_SCORE: f64 = 3.0;
+pub(super) const MAX_STANDARD_SCORE: f64 = 3.0;
 
 /// A measured value and its standard error.
 #[derive(Clone, Copy, Debug)]
