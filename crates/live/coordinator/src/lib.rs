@@ -40,7 +40,7 @@ mod unstamped_run;
 use std::sync::Arc;
 
 use anyhow::Result;
-pub use slotsim_agent::host::{Endpoint, HostRole, run_cluster_host, run_local_host};
+pub use slotsim_agent::host::{Endpoint, HostRole, run_cluster_host, run_local_host, run_template};
 pub use slotsim_clock::{ClockMode, Schedule};
 pub use slotsim_control::job_control::install_job_control;
 use slotsim_control::layout::{Layout, read_json};

@@ -227,3 +227,10 @@ impl NodeError {
         }
     }
 }
+
+/// Prints the error of `result`, and returns the exit status of the process.
+pub fn report_exit(result: Result<(), NodeError>) -> u8 {
+    result
+        .inspect_err(|error| slotsim_console::eprintln!("error: {error}"))
+        .map_or_else(|it| it.get_exit_status(), |()| 0)
+}

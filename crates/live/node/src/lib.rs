@@ -39,7 +39,7 @@ pub use genesis::{
 pub use genesis_cache::DecodedGenesis;
 pub use launch::{
     CORRUPT_CHAIN_EXIT_STATUS, Command, DISK_FAILURE_EXIT_STATUS, INVALID_CHECKPOINT_EXIT_STATUS, NodeArguments,
-    NodeError, READY_PREFIX, REPLAY_MISMATCH_EXIT_STATUS,
+    NodeError, READY_PREFIX, REPLAY_MISMATCH_EXIT_STATUS, report_exit,
 };
 pub use ports::{NodeAddress, PortReservation, wait_for_ports};
 pub use recovery::{

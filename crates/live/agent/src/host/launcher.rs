@@ -6,7 +6,7 @@ use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rustix::process::{WaitOptions, waitpid};
-use slotsim_control::process::create_child_command;
+use slotsim_control::process::{bind_to_parent, create_child_command};
 use slotsim_node::{Command, NodeArguments, NodeTemplate};
 use slotsim_switch::Switch;
 use slotsim_types::NodeId;
@@ -113,6 +113,15 @@ impl NodeLauncher {
         };
         current.insert(template).fork_node(arguments, descriptors)
     }
+}
+
+/// Implements the subcommand `node-template`. Returns the exit status of the template, and in each fork that of its node.
+pub fn run_template(genesis_cache_path: &Path) -> Result<u8> {
+    bind_to_parent()?;
+    let Some((arguments, tables)) = slotsim_node::serve_forks(genesis_cache_path)? else { return Ok(0) };
+    // A fork clears the signal for the parent's end.
+    bind_to_parent()?;
+    Ok(slotsim_node::report_exit(slotsim_node::run_forked_node(&arguments, tables)))
 }
 
 /// Returns the end of `stderr`, which one process has written.

@@ -40,6 +40,7 @@ mod watchdog;
 mod working_directory;
 
 pub use self::journal::stage_host_journal;
+pub use self::launcher::run_template;
 pub use self::local::run_local_host;
 pub use self::local_cluster::{ClockObserver, GuideMismatch, LocalCluster, LocalClusterOptions};
 pub use self::member::{HostRole, run_cluster_host};
