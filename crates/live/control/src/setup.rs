@@ -11,7 +11,7 @@ use slotsim_node::{Genesis, NodeAddress, PortReservation, Secrets, TransportKey}
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Config, Digest, NodeId};
 
-use crate::layout::{Layout, sync_path};
+use crate::layout::{Layout, create_directory, sync_path};
 
 /// Parses the resolved scenario of a run.
 pub fn parse_scenario(text: &str) -> Result<Scenario> {
@@ -45,6 +45,10 @@ pub fn write_node_files<'a>(
     nodes: impl IntoIterator<Item = (NodeId, &'a Secrets)>,
 ) -> Result<()> {
     let nodes: Vec<_> = nodes.into_iter().collect();
+    if !nodes.is_empty() {
+        create_directory(&layout.get_nodes_directory())?;
+        slotsim_files::spread_subdirectories(&layout.get_nodes_directory());
+    }
     // Keys cannot be replaced, so they must survive a power loss. Parallel syncs share journal commits.
     nodes.par_iter().try_for_each(|&(node, secrets)| {
         let directory = layout.get_node_directory(&genesis.config, node);

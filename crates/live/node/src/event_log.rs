@@ -18,7 +18,7 @@ pub use suffix::remove_uncommitted_events;
 use borsh::{BorshDeserialize, BorshSerialize};
 use codec::EntryCodec;
 use integer_encoding::{VarInt, VarIntReader, VarIntWriter};
-use slotsim_files::{retry_while_full, sync_or_rewrite};
+use slotsim_files::{retry_while_full, sync_or_rewrite, truncate_file};
 use slotsim_journal::HostJournal;
 use slotsim_results::Measurement;
 use slotsim_state::Saveable;
@@ -323,7 +323,8 @@ impl EventLogWriter {
                 read_range(&file, &mut last_byte, length.saturating_sub(1))?;
                 write_range(&file, &last_byte, length.saturating_sub(1))?;
                 // On XFS a truncation, like a sync, reports a failed writeback of the past.
-                file.set_len(length).or_else(|_| sync_or_rewrite(&file, path).and_then(|()| file.set_len(length)))?;
+                truncate_file(&file, length)
+                    .or_else(|_| sync_or_rewrite(&file, path).and_then(|()| file.set_len(length)))?;
                 write_range(&file, FILE_HEADER, 0)?;
                 let offset = file.seek(SeekFrom::End(0))? + empty_frame.len() as u64;
                 file.write_all(&empty_frame).map(|()| (file, offset))

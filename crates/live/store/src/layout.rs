@@ -274,7 +274,7 @@ impl Layout {
         wait_for_lock(&file).add_context("take the writer's lock on", &path)?;
         if !self.check_identity(&read_file(&path)?.unwrap_or_default())? {
             // Recovery syncs it.
-            file.set_len(0)
+            slotsim_files::truncate_file(&file, 0)
                 .and_then(|()| write_range(&file, &encode_checked(0, &self.get_identity()), 0))
                 .add_context("write", &path)?;
         }

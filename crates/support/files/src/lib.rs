@@ -56,6 +56,11 @@ pub fn replace_file_with_mode(path: &Path, bytes: &[u8], durability: Durability,
     })
 }
 
+/// Like [`File::set_len`], but leaves an empty file untouched. After a truncation to 0, ext4 writes the file out when it is closed.
+pub fn truncate_file(file: &File, length: u64) -> io::Result<()> {
+    if length == 0 && file.metadata()?.len() == 0 { Ok(()) } else { file.set_len(length) }
+}
+
 /// Makes a file or a directory durable.
 pub fn sync_path(path: &Path) -> io::Result<()> {
     if are_syncs_enabled() { File::open(path)?.sync_all() } else { Ok(()) }
@@ -121,6 +126,16 @@ pub fn rewrite_pages(path: &Path, offsets: Range<u64>) -> io::Result<()> {
 #[cfg(target_os = "linux")]
 pub fn evict_pages(file: &File, offset: u64, length: Option<std::num::NonZeroU64>) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, offset, length, rustix::fs::Advice::DontNeed)?)
+}
+
+/// Tells the file system that the future subdirectories of `directory` are unrelated, if it takes that hint. ext4 then spreads
+/// them over its block groups. Within one group, each new inode costs a scan of all that were deleted in the last seconds.
+#[cfg(target_os = "linux")]
+pub fn spread_subdirectories(directory: &Path) {
+    use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+    if let Ok(file) = File::open(directory) {
+        _ = ioctl_getflags(&file).and_then(|flags| ioctl_setflags(&file, flags | IFlags::TOPDIR));
+    }
 }
 
 #[cfg(test)]

@@ -14,22 +14,38 @@ use std::iter::successors;
 const DIGIT_COUNT: usize = 32;
 const MAX_DIGIT: usize = 128;
 
-/// Row i has the point times 256^i times each digit from 1 to [`MAX_DIGIT`], which takes 655 kB in all.
-struct Multiples(Vec<[EdwardsPoint; MAX_DIGIT]>);
+type Row = [EdwardsPoint; MAX_DIGIT];
 
-impl Multiples {
-    fn new(point: EdwardsPoint) -> Multiples {
-        let create_row = |base: EdwardsPoint| {
-            let mut row = [base; MAX_DIGIT];
-            (1..MAX_DIGIT).for_each(|index| row[index] = row[index - 1] + base);
-            row
-        };
-        let get_next_row = |row: &[_; MAX_DIGIT]| Some(create_row(row[MAX_DIGIT - 1] + row[MAX_DIGIT - 1]));
-        Multiples(successors(Some(create_row(point)), get_next_row).take(DIGIT_COUNT).collect())
+/// Row i has a point times 256^i times each digit from 1 to [`MAX_DIGIT`], which takes 655 kB in all.
+#[derive(Clone, Copy)]
+struct Multiples<'a>(&'a [Row]);
+
+/// Iterates over the rows of the [`Multiples`] of `point`.
+fn iter_rows(point: EdwardsPoint) -> impl Iterator<Item = Row> {
+    let create_row = |base: EdwardsPoint| {
+        let mut row = [base; MAX_DIGIT];
+        (1..MAX_DIGIT).for_each(|index| row[index] = row[index - 1] + base);
+        row
+    };
+    let get_next_row = move |row: &Row| Some(create_row(row[MAX_DIGIT - 1] + row[MAX_DIGIT - 1]));
+    successors(Some(create_row(point)), get_next_row).take(DIGIT_COUNT)
+}
+
+/// Asks for huge pages in the spare capacity of `rows`. Each fork and each exit then handles 512 times fewer page table entries.
+fn request_huge_pages(_rows: &mut Vec<Row>) {
+    #[cfg(target_os = "linux")]
+    {
+        const HUGE_PAGE_BYTES: usize = 2 << 20;
+        let range = _rows.spare_capacity_mut().as_mut_ptr_range();
+        let start = range.start.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
+        // SAFETY: the range is inside the allocation, and the advice changes no contents. A failure leaves small pages.
+        unsafe { libc::madvise(start.cast(), range.end.addr().saturating_sub(start.addr()), libc::MADV_HUGEPAGE) };
     }
+}
 
+impl Multiples<'_> {
     /// Returns points whose sum is `scalar` times the table's point. Copying them first overlaps their cache misses.
-    fn list_terms(&self, scalar: &Scalar) -> Vec<EdwardsPoint> {
+    fn list_terms(self, scalar: &Scalar) -> Vec<EdwardsPoint> {
         let (mut terms, mut carry) = (Vec::with_capacity(DIGIT_COUNT), 0);
         for (row, byte) in self.0.iter().zip(scalar.to_bytes()) {
             let digit = usize::from(byte) + carry;
@@ -45,27 +61,35 @@ impl Multiples {
 }
 
 pub struct Ed25519Tables {
-    basepoint: Multiples,
-    negated_keys: HashMap<[u8; 32], Multiples>,
+    /// The multiples of the basepoint, and then those of each negated key.
+    rows: Vec<Row>,
+    /// The index of each key's multiples.
+    key_indices: HashMap<[u8; 32], usize>,
 }
 
 impl Ed25519Tables {
     pub fn new<'a>(keys: impl Iterator<Item = &'a [u8; 32]>) -> Ed25519Tables {
-        let create_table = |key: &[u8; 32]| Some((*key, Multiples::new(-CompressedEdwardsY(*key).decompress()?)));
-        Ed25519Tables {
-            basepoint: Multiples::new(ED25519_BASEPOINT_POINT),
-            negated_keys: keys.filter_map(create_table).collect(),
-        }
+        let negate_key = |key: &[u8; 32]| Some((*key, -CompressedEdwardsY(*key).decompress()?));
+        let (keys, points): (Vec<_>, Vec<_>) = keys.filter_map(negate_key).unzip();
+        let mut rows = Vec::with_capacity((1 + points.len()) * DIGIT_COUNT);
+        request_huge_pages(&mut rows);
+        rows.extend([ED25519_BASEPOINT_POINT].into_iter().chain(points).flat_map(iter_rows));
+        Ed25519Tables { rows, key_indices: keys.into_iter().zip(1..).collect() }
+    }
+
+    fn get_multiples(&self, index: usize) -> Multiples<'_> {
+        Multiples(&self.rows[index * DIGIT_COUNT..][..DIGIT_COUNT])
     }
 
     /// Returns `None` if `key` has no table.
     pub fn verify_signature(&self, key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> Option<bool> {
-        let (negated_key, [commitment, response]) = (self.negated_keys.get(key)?, bytemuck::cast(*signature));
+        let (negated_key, [commitment, response]) =
+            (self.get_multiples(*self.key_indices.get(key)?), bytemuck::cast(*signature));
         let hash = Sha512::new().chain_update(commitment).chain_update(key).chain_update(message).finalize();
         let challenge = Scalar::from_bytes_mod_order_wide(&hash.into());
         let response = Option::from(Scalar::from_canonical_bytes(response));
         Some(response.zip(CompressedEdwardsY(commitment).decompress()).is_some_and(|(response, commitment)| {
-            let terms = [self.basepoint.list_terms(&response), negated_key.list_terms(&challenge)];
+            let terms = [self.get_multiples(0).list_terms(&response), negated_key.list_terms(&challenge)];
             terms.iter().flatten().fold(-commitment, |sum, term| sum + term).mul_by_cofactor().is_identity()
         }))
     }
@@ -87,7 +111,8 @@ mod tests {
 
     #[test]
     fn terms_add_up_to_the_product_for_extreme_digits() {
-        let multiples = Multiples::new(ED25519_BASEPOINT_POINT);
+        let rows = Vec::from_iter(iter_rows(ED25519_BASEPOINT_POINT));
+        let multiples = Multiples(&rows);
         let scalars = (0..=255).map(|byte| Scalar::from_bytes_mod_order([byte; 32]));
         for scalar in scalars.chain((0..=255u8).flat_map(|value| [Scalar::from(value), -Scalar::from(value)])) {
             assert_eq!(multiples.list_terms(&scalar).iter().sum::<EdwardsPoint>(), EdwardsPoint::mul_base(&scalar));
