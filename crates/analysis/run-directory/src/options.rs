@@ -16,3 +16,12 @@ pub struct RecorderOptions {
     pub faults: SharedFaultSchedule,
     pub trace: Option<TraceFilter>,
 }
+
+impl RecorderOptions {
+    /// Returns the options of a run with the faults of `scenario` alone.
+    pub fn new(scenario: &Scenario, config: Arc<Config>, backend: Arc<dyn Backend>) -> RecorderOptions {
+        let (slot_count, faults) = (scenario.get_slot_count(), scenario.create_shared_fault_schedule());
+        let trace = scenario.get_trace_filter().cloned();
+        RecorderOptions { scenario: scenario.clone(), config, backend, slot_count, faults, trace }
+    }
+}

@@ -40,14 +40,7 @@ pub fn create_recorder_options(
     genesis: &Genesis,
     faults: SharedFaultSchedule,
 ) -> Result<RecorderOptions> {
-    Ok(RecorderOptions {
-        scenario: scenario.clone(),
-        config: genesis.config.clone(),
-        backend: create_backend(genesis)?,
-        slot_count: scenario.get_slot_count(),
-        faults,
-        trace: scenario.get_trace_filter().cloned(),
-    })
+    Ok(RecorderOptions { faults, ..RecorderOptions::new(scenario, genesis.config.clone(), create_backend(genesis)?) })
 }
 
 pub struct StreamingCheck {

@@ -65,14 +65,7 @@ pub fn run_task(run: &RunSetup, task: &Task, plan: &PlannedChain, settings: &Tas
     if task.is_guided && (guide_state.is_some() || nodes.is_none()) {
         cluster.start_guide(guide_state);
     }
-    let options = RecorderOptions {
-        scenario: scenario.clone(),
-        config: config.clone(),
-        backend,
-        slot_count: scenario.get_slot_count(),
-        faults: scenario.create_shared_fault_schedule(),
-        trace: scenario.get_trace_filter().cloned(),
-    };
+    let options = RecorderOptions::new(&scenario, config.clone(), backend);
     let (files, slots) = ((&layout, ports.get_addresses()), start_slot..end_slot);
     let mut follower = Follower::new(&options, files, cluster.get_observer(), slots, audit_start)?;
     follower.set_busy_time(cluster.start_nodes(nodes)?);
