@@ -33,6 +33,7 @@ fn resume_directory(arguments: &Arguments) -> Result<ExitCode> {
     let _lock = OutputLock::acquire(directory.get_path())?;
     if directory.read_manifest()?.state == RunState::Complete {
         drop(read_timer);
+        live::remove_temporary_files(&directory)?;
         eprintln!("The run is already complete.");
         return finish_run(&directory, Ok(directory.read_summary()?));
     }

@@ -32,6 +32,10 @@ pub struct Arguments {
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
+    ensure!(
+        !slotsim_segments::is_segmented_run(&arguments.directory),
+        "fault commands need a sequential run, and this one was started with --segments; add the fault to the scenario instead"
+    );
     let change = match arguments.end {
         true => FaultChange::parse_end(&arguments.kind)?,
         false => FaultChange::parse_add(&arguments.kind, &convert_to_assignments(&arguments.options)?)?,

@@ -7,14 +7,16 @@ mod node;
 mod resume;
 mod run;
 mod sweep;
+mod worker;
 
 use std::process::ExitCode;
+
+use slotsim_results::{RunDirectory, Summary};
 
 use crate::engine::Engine;
 
 pub use resume::ResumeArguments;
 pub use run::RunArguments;
-pub use slotsim_live::check;
 pub use sweep::{estimate_sweep_run_bytes, execute_sweep_run};
 
 pub const DEFAULT_ENGINE: Engine = Engine::Live;
@@ -25,6 +27,10 @@ pub enum Command {
     Fault(fault::Arguments),
     /// Run one machine's nodes of a live run over several machines
     Host(host::Arguments),
+    /// Execute the segments of a live run on this machine
+    Worker(worker::Arguments),
+    #[command(hide = true)]
+    WorkerTask,
     #[command(hide = true)]
     Node(Box<node::Arguments>),
     #[command(hide = true)]
@@ -40,9 +46,26 @@ impl Command {
         match self {
             Self::Fault(arguments) => fault::execute(arguments),
             Self::Host(arguments) => host::execute(arguments),
+            Self::Worker(arguments) => worker::execute(arguments),
+            Self::WorkerTask => slotsim_segments::run_attempt().map(|()| ExitCode::SUCCESS),
             Self::Node(arguments) => node::execute(*arguments),
             Self::NodeTemplate(arguments) => node::execute_template(arguments),
         }
+    }
+}
+
+pub fn check(directory: &RunDirectory) -> anyhow::Result<Summary> {
+    match slotsim_segments::is_segmented_run(directory.get_path()) {
+        true => slotsim_segments::check(directory),
+        false => slotsim_live::check(directory),
+    }
+}
+
+/// Removes what a complete run has left, if its process ended before it could.
+pub fn remove_temporary_files(directory: &RunDirectory) -> anyhow::Result<()> {
+    match slotsim_segments::is_segmented_run(directory.get_path()) {
+        true => slotsim_segments::remove_temporary_files(directory),
+        false => Ok(()),
     }
 }
 

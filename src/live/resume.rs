@@ -100,6 +100,10 @@ impl ResumeArguments {
     }
 
     pub fn execute(self, directory: &RunDirectory, read_timer: ExitTimer) -> Result<Summary> {
+        if slotsim_segments::is_segmented_run(directory.get_path()) {
+            drop(read_timer);
+            return drive_live(directory, |options| slotsim_segments::resume(directory, self.into_changes(), options));
+        }
         drive_live(directory, |options| slotsim_live::resume(directory, self.into_changes(), read_timer, options))
     }
 

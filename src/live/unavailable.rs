@@ -81,6 +81,10 @@ pub fn check(_: &RunDirectory) -> Result<Summary> {
     bail!(LiveEngineUnavailable)
 }
 
+pub fn remove_temporary_files(_: &RunDirectory) -> Result<()> {
+    Ok(())
+}
+
 pub fn estimate_sweep_run_bytes(_: Scenario, _: &Path) -> Result<u64> {
     bail!(LiveEngineUnavailable)
 }

@@ -2,7 +2,7 @@
 
 use crate::cluster::{Workspace, assert_output};
 
-/// Runs `settings` on both engines. The builders from index 1 on have the rate `downlink`, and never win.
+/// Runs `settings` on both engines, and in segments. The builders from index 1 on have the rate `downlink`, and never win.
 fn assert_both_outputs(settings: &str, downlink: &str, expected_status: i32, expected_text: &str) {
     let workspace = Workspace::new(1, "");
     let text = format!(
@@ -18,7 +18,8 @@ fn assert_both_outputs(settings: &str, downlink: &str, expected_status: i32, exp
          network.overrides = [{{ builders = '1-2', class = 'slow' }}]"
     );
     std::fs::write(workspace.get_path("small.toml"), text).unwrap();
-    for (directory, options) in [("virtual", "--engine virtual"), ("live", "--clock fast")] {
+    for (directory, options) in [("virtual", "--engine virtual"), ("live", "--clock fast"), ("segments", "--segments")]
+    {
         let output = workspace.execute(&format!("run small.toml --output {directory} {options}"));
         assert_output(&output, expected_status, expected_text);
     }

@@ -1,5 +1,7 @@
 //! Decides which worker runs which task. It has no I/O, and the caller supplies the time.
 
+mod placement;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ const MAX_HEALTHY_FAILURE_COUNT: usize = 3;
 /// After a failure a worker gets no task for this time, which doubles with each further failure in a row.
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
-/// When a task gets its result, another attempt continues if it has this share. The owner can then compare the two.
+/// Once a task has its result, another attempt continues if it has this share. The owner can then compare the two.
 const MIN_CONTINUED_SHARE: f64 = 0.9;
 
 #[derive(Clone, Copy, Debug)]
@@ -206,6 +208,7 @@ impl<T: Clone> Queue<T> {
         for (attempt, status) in attempts {
             self.update_attempt(now, attempt, status);
         }
+        self.cancel_superseded_attempts(id);
         self.start_attempts(now);
         let attempts = self.attempts.iter().filter(|(_, attempt)| attempt.worker == id);
         attempts.map(|(&attempt, it)| Assignment { attempt, task: self.get_task(it.task).clone() }).collect()
@@ -223,8 +226,6 @@ impl<T: Clone> Queue<T> {
         (worker.failure_count, worker.latest_result) = (0, Some((now, unit_time)));
         let outcome = if self.open_tasks.remove(&(priority, task)) { Outcome::Completed } else { Outcome::Duplicate };
         self.events.push(Event::AttemptEnded(attempt, outcome));
-        let min_size = MIN_CONTINUED_SHARE * size as f64;
-        self.end_attempts(Outcome::Cancelled, |it| it.task == task && (it.status.completed_size as f64) < min_size);
         Some(outcome)
     }
 
@@ -271,6 +272,16 @@ impl<T: Clone> Queue<T> {
         self.events.extend(attempts.map(|(_, attempt)| Event::AttemptEnded(attempt, outcome)));
     }
 
+    fn cancel_superseded_attempts(&mut self, worker: WorkerId) {
+        let attempts = self.attempts.values().filter(|attempt| attempt.worker == worker && !self.is_open(attempt.task));
+        let is_far_from_end = |attempt: &&Attempt| {
+            (attempt.status.completed_size as f64)
+                < MIN_CONTINUED_SHARE * self.tasks[attempt.task.0].options.size as f64
+        };
+        let tasks = Vec::from_iter(attempts.filter(is_far_from_end).map(|attempt| attempt.task));
+        self.end_attempts(Outcome::Cancelled, |attempt| attempt.worker == worker && tasks.contains(&attempt.task));
+    }
+
     fn update_attempt(&mut self, now: Duration, id: AttemptId, status: AttemptStatus) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         if status.progress_count != attempt.status.progress_count {
@@ -310,90 +321,5 @@ impl<T: Clone> Queue<T> {
                 && failures.len() >= MAX_FAILURE_COUNT
                 && !self.workers.is_empty()
                 && self.workers.keys().all(|&worker| self.count_failures(task, worker) >= 2))
-    }
-
-    /// Gives each waiting task to the least loaded worker. Workers that are still idle then duplicate the slowest tasks.
-    fn start_attempts(&mut self, now: Duration) {
-        let mut loads = BTreeMap::from_iter(self.workers.keys().map(|&worker| (worker, 0)));
-        let mut running_tasks = BTreeSet::new();
-        for attempt in self.attempts.values() {
-            loads.entry(attempt.worker).and_modify(|load| *load += 1);
-            running_tasks.extend(self.workers[&attempt.worker].is_responsive.then_some(attempt.task));
-        }
-        let is_available = |worker: &Worker, load: usize| {
-            worker.is_responsive && now >= worker.backoff_end_time && load < worker.capacity
-        };
-        loads.retain(|worker, load| is_available(&self.workers[worker], *load));
-        if loads.is_empty() {
-            return;
-        }
-        let waiting_tasks = self.open_tasks.iter().map(|&(_, task)| task).filter(|task| !running_tasks.contains(task));
-        for task in Vec::from_iter(waiting_tasks) {
-            if let Some(worker) = self.select_worker(task, &loads) {
-                self.start_attempt(now, task, worker);
-                loads.entry(worker).and_modify(|load| *load += 1);
-                loads.retain(|worker, load| is_available(&self.workers[worker], *load));
-            }
-        }
-        let idle_workers = loads.iter().filter(|(_, load)| **load == 0);
-        let mut idle_workers =
-            Vec::from_iter(idle_workers.filter_map(|(&it, _)| Some((self.estimate_unit_time(it)?, it))));
-        idle_workers.sort_by(|left, right| left.0.total_cmp(&right.0));
-        for (unit_time, worker) in idle_workers {
-            match self.find_slowest_task(now, worker, unit_time) {
-                Some(task) => self.start_attempt(now, task, worker),
-                None => break,
-            }
-        }
-    }
-
-    /// A task returns to a worker only after it has failed as often on every other one.
-    fn select_worker(&self, task: TaskId, loads: &BTreeMap<WorkerId, usize>) -> Option<WorkerId> {
-        let responsive_workers = self.workers.iter().filter(|(_, worker)| worker.is_responsive);
-        let min_failure_count = responsive_workers.map(|(&worker, _)| self.count_failures(task, worker)).min()?;
-        let candidates = loads.iter().filter(|(worker, _)| self.count_failures(task, **worker) == min_failure_count);
-        let get_rank = |&(worker, &load): &(&WorkerId, &usize)| {
-            let worker = &self.workers[worker];
-            (worker.failure_count, load, worker.latest_result.map(|(_, unit_time)| Duration::from_secs_f64(unit_time)))
-        };
-        candidates.min_by_key(get_rank).map(|(&worker, _)| worker)
-    }
-
-    /// Returns the seconds for each unit of size on `worker`, or else the median of the other workers.
-    fn estimate_unit_time(&self, worker: WorkerId) -> Option<f64> {
-        self.workers[&worker].latest_result.map(|(_, unit_time)| unit_time).or_else(|| {
-            let mut unit_times = Vec::from_iter(self.workers.values().filter_map(|it| Some(it.latest_result?.1)));
-            unit_times.sort_by(f64::total_cmp);
-            unit_times.get(unit_times.len() / 2).copied()
-        })
-    }
-
-    /// Returns the task that is expected to end last, among those that the idle `worker` is expected to complete earlier.
-    fn find_slowest_task(&self, now: Duration, worker: WorkerId, unit_time: f64) -> Option<TaskId> {
-        let setup_size = self.options.setup_size;
-        let mut remaining_times = BTreeMap::<TaskId, f64>::new();
-        for attempt in self.attempts.values().filter(|attempt| self.workers[&attempt.worker].is_responsive) {
-            let (size, completed_size) = (self.tasks[attempt.task.0].options.size, attempt.status.completed_size);
-            let own_unit_time = (now - attempt.start_time).as_secs_f64() / (setup_size + completed_size + 1) as f64;
-            // The time since the latest progress bounds the estimate for an attempt that hangs just before its end.
-            let remaining_time = f64::max(
-                own_unit_time * size.saturating_sub(completed_size) as f64,
-                (now - attempt.progress_time).as_secs_f64(),
-            );
-            remaining_times.entry(attempt.task).and_modify(|it| *it = it.min(remaining_time)).or_insert(remaining_time);
-        }
-        remaining_times.retain(|&task, remaining_time| {
-            let repetition_time = unit_time * (self.tasks[task.0].options.size + setup_size) as f64;
-            self.is_open(task) && self.count_failures(task, worker) == 0 && *remaining_time > repetition_time
-        });
-        remaining_times.into_iter().max_by(|left, right| left.1.total_cmp(&right.1)).map(|(task, _)| task)
-    }
-
-    fn start_attempt(&mut self, now: Duration, task: TaskId, worker: WorkerId) {
-        let (worker_name, status) = (self.workers[&worker].name.clone(), AttemptStatus::default());
-        let attempt =
-            Attempt { task, worker, worker_name, start_time: now, report_time: now, progress_time: now, status };
-        self.attempts.insert(self.next_attempt, attempt);
-        self.next_attempt.0 = self.next_attempt.0.wrapping_add(1);
     }
 }

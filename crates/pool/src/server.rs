@@ -15,6 +15,8 @@ use crate::queue::{Attempt, Event, Outcome, Queue, QueueOptions, TaskId};
 
 /// The queue's time advances by at most this between two readings, so a suspension of the pool's process is no timeout.
 const MAX_TIME_STEP: Duration = Duration::from_secs(1);
+/// A worker polls many times within it.
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the tasks of a pool mean. The methods run on the threads of the workers' connections.
 pub trait Job: Send + Sync + 'static {
@@ -115,6 +117,12 @@ impl<J: Job> Pool<J> {
         partial_results.retain(|&attempt, _| queue.get_attempt(attempt).is_some());
         state.collect_queue_events();
         std::mem::take(&mut state.events)
+    }
+
+    /// After [`Pool::close`], waits until the workers have left, so that none waits for a pool whose process has ended.
+    pub fn wait_for_workers(&self) {
+        let has_workers = |state: &mut State<J>| !state.queue.list_capacities().is_empty();
+        self.shared.event_added.wait_while_for(&mut self.shared.state.lock(), has_workers, DEPARTURE_TIMEOUT);
     }
 
     /// Cancels every task, and tells each worker to exit when it polls.

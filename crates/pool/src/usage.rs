@@ -57,7 +57,7 @@ pub struct ProcessTimes {
 }
 
 impl ProcessTimes {
-    pub(crate) fn read_own() -> Result<ProcessTimes> {
+    pub fn read_own() -> Result<ProcessTimes> {
         let (own, children) = (getrusage(UsageWho::RUSAGE_SELF)?, getrusage(UsageWho::RUSAGE_CHILDREN)?);
         Ok(ProcessTimes {
             user_ms: (own.user_time() + children.user_time()).num_milliseconds() as u64,

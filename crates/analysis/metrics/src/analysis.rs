@@ -189,6 +189,8 @@ impl Analysis {
             clock: report.clock,
             schedule_mismatch_count: report.schedule_mismatch_count,
             regenerated_shards: report.regenerated_shards,
+            mode: report.mode,
+            segments: report.segments,
             wall_time_to_save_ms: statistics.get_save_time_percentiles(SampleKind::WallSaved),
             disturbed_from_slot: self.failure_log.disturbed_from_slot.map(|slot| slot.0),
             unplanned_failures: self.failure_log.listed.clone(),

@@ -31,7 +31,7 @@ pub use attacks::AttackResult;
 pub use column::ColumnType;
 pub use failure_log::UnplannedFailure;
 pub use reason::{LossCause, Reason, RowOutcome};
-pub use row::{SlotRow, is_model_column};
+pub use row::{SlotRow, is_host_column, is_model_column};
 pub use slot_statistics::*;
 pub use stalls::{Stall, StallCause};
 pub use statistics::{Histograms, MissingArrivals, SaveTimePercentiles};

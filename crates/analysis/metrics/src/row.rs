@@ -20,6 +20,11 @@ pub fn is_model_column(name: &str) -> bool {
         .any(|&source| SlotRow::COLUMN_SOURCES.contains(&(name, source)))
 }
 
+/// Returns whether `name` is a column that can differ between two live runs with the same inputs and keys.
+pub fn is_host_column(name: &str) -> bool {
+    SlotRow::COLUMN_SOURCES.contains(&(name, ColumnSource::Host))
+}
+
 /// Bytes that are already encoded, and so get no length prefix.
 struct RawBytes(Vec<u8>);
 

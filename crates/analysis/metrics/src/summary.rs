@@ -10,7 +10,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use slotsim_checker::{ModelExcess, PromiseStatus, Promises, RecoveryTimes, SlotSet};
-use slotsim_recording::RegenerationCounts;
+use slotsim_recording::{RegenerationCounts, SegmentCounts};
 use slotsim_scenario::FaultKind;
 use slotsim_types::{Digest, JsonStake, Slot};
 use std::collections::BTreeMap;
@@ -114,6 +114,11 @@ pub struct Summary {
     pub unplanned_failures: Vec<UnplannedFailure>,
     #[serde(default)]
     pub regenerated_shards: RegenerationCounts,
+    /// `segments` or `sequential` for a live run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mode: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub segments: Option<SegmentCounts>,
     #[serde(flatten)]
     pub slots: SlotStatistics,
     pub recovery_slots: RecoveryTimes,

@@ -168,6 +168,13 @@ impl Summary {
         texts.extend((omitted_count > 0).then(|| format!("summary.json lists {omitted_count} more")));
         let mut lines: Vec<_> = texts.into_iter().map(|text| ("unplanned", text)).collect();
         lines.extend(self.disturbed_from_slot.map(|slot| ("disturbed", format!("from slot {slot}"))));
+        lines.extend(self.segments.map(|counts| {
+            let text = format!(
+                "{} accepted, {} rejected, {} repeated",
+                counts.accepted_count, counts.rejected_count, counts.repeated_count
+            );
+            ("segments", text + "; each had new processes and files")
+        }));
         let mismatch_text = "the guiding run differed, so the run continued on the conservative schedule";
         lines.extend((self.schedule_mismatch_count > 0).then(|| ("schedule", mismatch_text.into())));
         let (slots, outcomes) = (&self.slots.marked_slots, &self.slots.marked_outcomes);

@@ -1,6 +1,7 @@
 //! What an engine supplies besides the nodes' events.
 
 use crate::regeneration::RegenerationCounts;
+use crate::segment_counts::SegmentCounts;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
@@ -267,6 +268,10 @@ pub struct EngineReport {
     pub schedule_mismatch_count: u64,
     #[serde(default)]
     pub regenerated_shards: RegenerationCounts,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mode: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub segments: Option<SegmentCounts>,
     /// The host of each node at the end of a live run, for `nodes.csv`.
     #[serde(skip)]
     pub node_hosts: Vec<String>,

@@ -23,6 +23,7 @@ mod open_batch;
 mod regeneration;
 mod rule_objection;
 mod schedule;
+mod segment_counts;
 mod shard_log;
 
 pub use arrivals::*;
@@ -39,4 +40,5 @@ pub use open_batch::*;
 pub use regeneration::RegenerationCounts;
 pub use rule_objection::RuleObjection;
 pub use schedule::*;
+pub use segment_counts::SegmentCounts;
 pub use shard_log::*;

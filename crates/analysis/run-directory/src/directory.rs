@@ -25,6 +25,8 @@ pub const SCENARIO_FILE: &str = "scenario.toml";
 pub const SUMMARY_FILE: &str = "summary.json";
 pub const SLOTS_CSV_FILE: &str = "slots.csv";
 pub const SLOTS_PARQUET_FILE: &str = "slots.parquet";
+/// The tasks of a live run in segments.
+pub const SEGMENTS_CSV_FILE: &str = "segments.csv";
 pub const RECORDING_FILE: &str = "evidence.bin";
 pub const TRACE_FILE: &str = "trace.jsonl";
 /// The audit's execution state, with which `resume` avoids executing every payload again.

@@ -59,11 +59,11 @@ pub use slotsim_metrics::{
     AttackResult, BuilderResult, ColumnType, DelayBound, DelayExcess, EXIT_INCOMPLETE, FaultFreeSlots, Findings,
     Histograms, LossCause, LostSlots, MissingArrivals, Outcomes, Progress, Reason, RowOutcome, RunLength,
     SaveTimePercentiles, SlotRow, SlotStatistics, Stall, StallCause, Summary, Traffic, UnplannedFailure,
-    is_model_column,
+    is_host_column, is_model_column,
 };
 pub use slotsim_recording::{
     DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, FailureKind, Measurement, Percentiles, RegenerationCounts,
-    ReplayedFailure, RetrievalResult, compute_percentiles, is_disrupted,
+    ReplayedFailure, RetrievalResult, SegmentCounts, compute_percentiles, is_disrupted,
 };
 pub use slotsim_scenario::TraceFilter;
 pub use table::{convert_csv_to_parquet, escape_formula};

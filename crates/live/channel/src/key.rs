@@ -1,11 +1,12 @@
 //! The secret of a run.
 
 use anyhow::{Result, anyhow};
+use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::crypto::CryptoProvider;
 use serde::{Deserialize, Serialize};
 
 /// The key with which the coordinator and the hosts of one run authenticate each other.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct ServiceKey(#[serde(with = "hex")] [u8; 32]);
 
 impl ServiceKey {

@@ -66,6 +66,7 @@ pub fn create_engine_report(config: &Config, clock: ClockMode, hosts: &[HostStat
     EngineReport {
         regenerated_shards,
         clock: Some(clock.to_string()),
+        mode: Some("sequential".into()),
         cpu_seconds_per_slot: per_slot.node_seconds + per_slot.supervisor_seconds,
         modelled: timed_parts.chain(links).chain(["proofs"]).map(String::from).collect(),
         failures: exits().filter(|exit| exit.is_failure).map(|exit| exit.description.clone()).collect(),

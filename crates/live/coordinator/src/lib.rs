@@ -54,6 +54,7 @@ use slotsim_types::Backend;
 
 use crate::checking::create_backend;
 pub use crate::checking::create_recorder_options;
+pub use crate::clock_hold::read_held_slot;
 pub use crate::disk_timeouts::start_read_timer;
 pub use crate::injection::send_fault_change;
 pub use crate::options::{

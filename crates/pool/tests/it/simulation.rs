@@ -212,6 +212,24 @@ fn idle_workers_duplicate_the_tasks_of_slow_ones() {
 }
 
 #[test]
+fn task_that_would_end_last_is_duplicated_while_others_wait() {
+    let mut simulation = Simulation::new(0, 4, 30);
+    simulation.workers[0].speed = 0.02;
+    let first_task = *simulation.open_tasks.first().unwrap();
+    simulation.run_to_end(|_| ());
+    let completions = Vec::from_iter(simulation.outcomes.iter().filter(|it| it.1 == Outcome::Completed));
+    assert!(completions[..6].contains(&&(first_task, Outcome::Completed)), "{completions:?}");
+}
+
+#[test]
+fn slow_worker_gets_no_task_that_it_would_complete_last() {
+    let mut simulation = Simulation::new(0, 4, 20);
+    simulation.workers[0].speed = 0.25;
+    simulation.run_to_end(|_| ());
+    assert_eq!(simulation.outcomes.len(), 20, "{:?}", simulation.outcomes);
+}
+
+#[test]
 fn task_of_a_lost_worker_precedes_the_waiting_tasks() {
     let mut simulation = Simulation::new(0, 2, 6);
     let first_task = *simulation.open_tasks.first().unwrap();

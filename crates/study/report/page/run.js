@@ -161,7 +161,7 @@ function createTimeBaseNote({ manifest, clock }) {
   return hasProtocolTimes ? [createMutedText(text)] : [];
 }
 
-function createRunHeader({ manifest, parameters, clock, recorded_slot_ms }) {
+function createRunHeader({ manifest, parameters, clock, recorded_slot_ms, segments_text }) {
   const scaledLength =
     parameters.slot_ms === recorded_slot_ms ? "" : ` (${formatMilliseconds(parameters.slot_ms)} in ${realTermsLabel})`;
   const { fork_slots } = parameters;
@@ -169,7 +169,7 @@ function createRunHeader({ manifest, parameters, clock, recorded_slot_ms }) {
     fork_slots.length > 0 ? `Fork of ${manifest.scenario}` : manifest.scenario,
     [
       ...fork_slots.map((slot) => `changed from slot ${formatNumber(slot)}`),
-      `${manifest.engine} engine${clock ? `, ${clock} clock` : ""}`,
+      `${manifest.engine} engine${clock ? `, ${clock} clock` : ""}${segments_text ? ", in segments" : ""}`,
       formatCount(parameters.validator_count, "validator"),
       formatCount(parameters.builder_count, "builder"),
       `${formatCount(parameters.slot_count, "slot")} of ${formatMilliseconds(recorded_slot_ms)}${scaledLength}`,
@@ -243,6 +243,7 @@ function createRunPage(main) {
       ),
       createSection("Network", createFigureGrid(createDelayTable(run), createTrafficTable(run))),
       createSection("Builders", createFigureGrid(createBuilderFigures(run))),
+      ...createSegmentSections(run),
     );
     provenance.replaceChildren(...createProvenance(run));
     scenario.textContent = run.scenario_text;

@@ -36,6 +36,7 @@ pub const SCRIPT: &str = concat!(
     include_str!("../page/findings.js"),
     include_str!("../page/timeline.js"),
     include_str!("../page/run-figures.js"),
+    include_str!("../page/segments.js"),
     include_str!("../page/run.js"),
     include_str!("../page/sweep-data.js"),
     include_str!("../page/sweep-layout.js"),

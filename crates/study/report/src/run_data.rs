@@ -6,8 +6,8 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::{Value, json, value::RawValue};
 use slotsim_results::{
-    BatchReader, Findings, Manifest, RECORDING_FILE, RowOutcome, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE,
-    SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
+    BatchReader, Findings, Manifest, RECORDING_FILE, RowOutcome, RunDirectory, SCENARIO_FILE, SEGMENTS_CSV_FILE,
+    SLOTS_CSV_FILE, SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
 };
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Digest, MILLISECOND, Nanos, Slot};
@@ -40,6 +40,8 @@ pub struct RunData {
     pending_faults: Vec<String>,
     /// The last slot that has ended; `None` without a recording.
     ended_slot: Option<usize>,
+    /// `segments.csv`, which only a live run in segments has.
+    segments_text: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -170,6 +172,7 @@ impl RunData {
             explanations: crate::explanations::read_explanations(directory)?,
             pending_faults: pending_faults.skip(rows.len() + 1).cloned().collect(),
             ended_slot: fault_labels.len().checked_sub(1),
+            segments_text: std::fs::read_to_string(path.join(SEGMENTS_CSV_FILE)).ok(),
             omitted_row_count: rows.len().saturating_sub(MAX_ROW_COUNT),
         })
     }

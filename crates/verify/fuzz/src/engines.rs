@@ -2,6 +2,7 @@
 
 use crate::check::{Failure, reject_case, run_scenario};
 use crate::process_kills::{disrupt_coordinator, kill_node_processes};
+use crate::segments::compare_segments;
 use crate::transfers::submit_transfers;
 use slotsim_results::{RunDirectory, SlotRow, Summary, is_model_column};
 use slotsim_types::derive_index;
@@ -16,16 +17,38 @@ const SCHEDULES: [&str; 4] = ["guided", "guided", "guided", "conservative"];
 /// Runs the scenario in `text` on the virtual engine, and on the live engine of the `slotsim` program at `executable`.
 /// The live run draws a schedule, takes frequent checkpoints, receives transfers, loses node processes, and has its
 /// coordinator suspended, interrupted or killed.
+/// One without transfers is then repeated in segments, and the result is the summary of that.
 /// Fails unless their rows, their `model_digest`, their verdicts and their exit statuses are equal.
 pub fn compare_engines(text: &str, executable: &Path) -> Result<Summary, Failure> {
     let (scenario, expected) = run_scenario(text)?;
-    let (summary, rows) = run_live(text, executable, scenario.get_settings().seed, expected.rows.len())?;
+    let directory = tempfile::Builder::new().prefix("slotsim-fuzz-").tempdir().map_err(reject_case)?;
+    let (path, seed) = (directory.path().canonicalize().map_err(reject_case)?, scenario.get_settings().seed);
+    let [case_path, sequential_path, segments_path] = ["case.toml", "run", "segments"].map(|name| path.join(name));
+    fs::write(&case_path, text).map_err(reject_case)?;
+    let (summary, rows) = run_live(executable, [&case_path, &sequential_path], seed, expected.rows.len())?;
     if summary.disturbed_from_slot.is_some() {
         return Err(Failure::LiveRun(format!("a replay has failed:\n{summary}")));
     }
     if summary.schedule_mismatch_count > 0 {
         return Err(Failure::LiveRun(format!("the guiding run has differed:\n{summary}")));
     }
+    if let Some(difference) = find_row_difference(&expected.rows, &rows) {
+        return Err(Failure::RowDifference(difference));
+    }
+    compare_totals(&expected.summary, &summary)?;
+    if has_transfers(seed) {
+        return Ok(summary);
+    }
+    let summary =
+        compare_segments(executable, [&case_path, &sequential_path, &segments_path], seed, &expected.summary)?;
+    compare_totals(&expected.summary, &summary).map(|()| summary)
+}
+
+fn has_transfers(seed: u64) -> bool {
+    derive_index(seed, "transfers", &[], 2) == 0
+}
+
+fn compare_totals(virtual_summary: &Summary, summary: &Summary) -> Result<(), Failure> {
     let describe_totals = |summary: &Summary| {
         let verdicts = summary.promises.iter().map(|(name, promise)| (name, promise.status, promise.violation_count));
         format!(
@@ -37,23 +60,21 @@ pub fn compare_engines(text: &str, executable: &Path) -> Result<Summary, Failure
             summary.get_exit_status()
         )
     };
-    let [expected_totals, totals] = [&expected.summary, &summary].map(describe_totals);
-    match find_row_difference(&expected.rows, &rows) {
-        Some(difference) => Err(Failure::RowDifference(difference)),
-        None if totals != expected_totals => Err(Failure::SummaryDifference(format!(
-            "the virtual run has {expected_totals}, and the live run {totals}:\n{summary}"
-        ))),
-        None => Ok(summary),
-    }
+    let [expected_totals, totals] = [virtual_summary, summary].map(describe_totals);
+    let describe_difference =
+        || format!("the virtual run has {expected_totals}, and the live run {totals}:\n{summary}");
+    if totals == expected_totals { Ok(()) } else { Err(Failure::SummaryDifference(describe_difference())) }
 }
 
-fn run_live(text: &str, executable: &Path, seed: u64, slot_count: usize) -> Result<(Summary, Vec<SlotRow>), Failure> {
-    let directory = tempfile::Builder::new().prefix("slotsim-fuzz-").tempdir().map_err(reject_case)?;
-    let path = directory.path().canonicalize().map_err(reject_case)?;
-    let [case_path, log_path, output_directory] = ["case.toml", "stderr.log", "run"].map(|name| path.join(name));
-    fs::write(&case_path, text).map_err(reject_case)?;
+fn run_live(
+    executable: &Path,
+    [case_path, output_directory]: [&Path; 2],
+    seed: u64,
+    slot_count: usize,
+) -> Result<(Summary, Vec<SlotRow>), Failure> {
+    let log_path = output_directory.with_extension("log");
     let mut command = Command::new(executable);
-    command.arg("run").arg(case_path).args(["--engine", "live", "--clock", "fast", "--output"]).arg(&output_directory);
+    command.arg("run").arg(case_path).args(["--engine", "live", "--clock", "fast", "--output"]).arg(output_directory);
     let interval = CHECKPOINT_INTERVALS[derive_index(seed, "checkpoint-interval", &[], CHECKPOINT_INTERVALS.len())];
     let schedule = SCHEDULES[derive_index(seed, "schedule", &[], SCHEDULES.len())];
     command.args(["--checkpoint-interval", interval, "--schedule", schedule]);
@@ -61,21 +82,21 @@ fn run_live(text: &str, executable: &Path, seed: u64, slot_count: usize) -> Resu
         let log = File::options().create(true).append(true).open(&log_path)?;
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn()
     };
-    let finish_run = || match disrupt_coordinator(spawn_command(&mut command)?, &output_directory, seed, slot_count)? {
+    let finish_run = || match disrupt_coordinator(spawn_command(&mut command)?, output_directory, seed, slot_count)? {
         Some(status) => Ok(status),
-        None => spawn_command(Command::new(executable).arg("resume").arg(&output_directory))?.wait(),
+        None => spawn_command(Command::new(executable).arg("resume").arg(output_directory))?.wait(),
     };
     let status = thread::scope(|scope| {
         let run = scope.spawn(finish_run);
         thread::scope(|scope| {
-            if derive_index(seed, "transfers", &[], 2) == 0 {
-                scope.spawn(|| submit_transfers(&output_directory, seed, || run.is_finished()));
+            if has_transfers(seed) {
+                scope.spawn(|| submit_transfers(output_directory, seed, || run.is_finished()));
             }
-            kill_node_processes(&output_directory, seed, slot_count, || run.is_finished());
+            kill_node_processes(output_directory, seed, slot_count, || run.is_finished());
         });
         run.join().expect("waiting for a process does not panic").map_err(reject_case)
     })?;
-    let results = RunDirectory::open(&output_directory).and_then(|run| Ok((run.read_summary()?, run.read_rows()?)));
+    let results = RunDirectory::open(output_directory).and_then(|run| Ok((run.read_summary()?, run.read_rows()?)));
     results
         .map_err(|_| Failure::LiveRun(format!("{status}: {}", fs::read_to_string(log_path).unwrap_or_default().trim())))
 }

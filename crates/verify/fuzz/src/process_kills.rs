@@ -46,6 +46,34 @@ pub fn kill_node_processes(run_directory: &Path, seed: u64, slot_count: usize, h
     }
 }
 
+/// Kills up to three processes of a run in segments: its worker, or nodes. A task that fails five times stops the run.
+pub fn kill_worker_processes(run_directory: &Path, seed: u64, slot_count: usize, has_ended: impl Fn() -> bool) {
+    let draw = |stream, index: usize, bound: usize| derive_index(seed, stream, &[index as u64], bound.max(1));
+    for index in 0..draw("worker-kill-count", 0, 4) {
+        let slot = draw("worker-kill-slot", index, slot_count / 2);
+        while (count_rows(run_directory) < slot || !run_directory.join("segments/workers").exists()) && !has_ended() {
+            thread::sleep(POLL_INTERVAL);
+        }
+        thread::sleep(Duration::from_millis(draw("worker-kill-delay", index, MAX_DELAY_MILLISECONDS) as u64));
+        let subcommand = if draw("worker-kill-target", index, 3) == 0 { "worker" } else { "node-template" };
+        let pids = list_processes(run_directory, subcommand);
+        if let Some(pid) = pids.get(draw("worker-kill-process", index, pids.len())).copied().and_then(Pid::from_raw) {
+            kill_process_of_run(run_directory, pid);
+        }
+    }
+}
+
+/// Returns the processes of `slotsim SUBCOMMAND` whose command line names `directory`, which must be canonical.
+pub fn list_processes(directory: &Path, subcommand: &str) -> Vec<i32> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let has_subcommand = |pid: &i32| {
+        let command_line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        command_line.split(|&byte| byte == 0).nth(1) == Some(subcommand.as_bytes())
+    };
+    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    pids.filter(has_subcommand).filter(|&pid| is_process_of_run(directory, pid)).collect()
+}
+
 /// Suspends `coordinator` repeatedly, so that its checker lags, and returns its exit status. In half of the runs, it
 /// kills or interrupts that process in the first half of the slots, and returns `None`.
 pub fn disrupt_coordinator(

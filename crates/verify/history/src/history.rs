@@ -87,6 +87,10 @@ pub struct Genesis {
 }
 
 impl Genesis {
+    pub fn count_servers(&self) -> u32 {
+        if self.has_only_records { 1 } else { self.validator_count + self.builder_count }
+    }
+
     pub fn list_stakes(&self) -> Vec<u128> {
         match &self.stakes {
             Some(stakes) => stakes.iter().map(|stake| stake.0).collect(),

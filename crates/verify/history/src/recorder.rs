@@ -1,7 +1,7 @@
 //! Starts the clients, and stops them.
 
 use crate::{
-    Digest, Entry, Genesis, HistoryWriter,
+    Digest, Entry, HistoryWriter,
     certificate::Verifier,
     clients::{Client, auditor, auditor::Checkpoint},
     payload::State,
@@ -205,8 +205,7 @@ async fn open_session(options: &RecordOptions) -> Result<(Rc<Session>, Checkpoin
                 && is_own_genesis(&path, &body)?
             {
                 let verifier = Verifier::new(&body)?;
-                let Genesis { validator_count, builder_count, has_only_records, .. } = verifier.genesis;
-                let expected_count = if has_only_records { 1 } else { validator_count + builder_count };
+                let expected_count = verifier.genesis.count_servers();
                 ensure!(
                     node_count == expected_count,
                     "{} lists {node_count} nodes; expected {expected_count}",

@@ -179,7 +179,7 @@ pub fn check_recovery(history: &History, verdict: &mut Verdict) {
     };
     let late_operations = iter_operations(entries).filter(|operation| is_late(operation) && !is_outdated(operation));
     let lagging_nodes: HashSet<u32> = late_operations.filter(is_lagging).map(|operation| operation.node).collect();
-    for node in 0..history.genesis.validator_count + history.genesis.builder_count {
+    for node in 0..history.genesis.count_servers() {
         let (served_count, is_caught_up) =
             (served_slots.get(&node).map_or(0, HashSet::len), caught_up_nodes.contains(&node));
         let has_recovered = is_caught_up && served_count as u64 == final_slot;

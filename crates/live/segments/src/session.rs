@@ -1,0 +1,163 @@
+//! One process of the coordinator: opens the pool, the workers, the checker and the API, and writes the results.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Result;
+use serde_json::json;
+use slotsim_channel::generate_random_bytes;
+use slotsim_control::layout::Layout;
+use slotsim_control::plan::Plan;
+use slotsim_control::setup::parse_scenario;
+use slotsim_live::{Notification, RunOptions, StartError, create_recorder_options, remove_program_copy};
+use slotsim_pool::{AttemptId, Credentials, Pool, ProcessTimes, QueueOptions};
+use slotsim_results::{EngineReport, RunDirectory, SegmentCounts, Summary, get_build_id};
+
+use crate::attempt_log::AttemptLog;
+use crate::coordinator::Coordinator;
+use crate::files::{SegmentFiles, Setup};
+use crate::job::SegmentJob;
+use crate::launch::{Placement, WORKERS_DIRECTORY, WorkerProcesses, open_listener};
+use crate::merging::Merging;
+use crate::plan_feed::PlanFeed;
+use crate::record_api::{RecordApi, STORE_DIRECTORY};
+use crate::run_state::RunState;
+use crate::task_set::TaskSet;
+use crate::worker::WorkerFile;
+use crate::worker_watch::WorkerWatch;
+
+/// What `slotsim worker` needs. Only a run on several machines has it.
+const WORKER_FILE: &str = "worker.json";
+/// The wall time of a task's start and stop, in slots.
+const SETUP_SLOT_COUNT: u64 = 20;
+
+pub struct Session<'a> {
+    pub directory: &'a RunDirectory,
+    pub plan: Plan,
+    pub state: RunState,
+    pub setup: Setup,
+    pub placement: Placement,
+    pub started_at: Instant,
+}
+
+impl Session<'_> {
+    pub fn run_to_end(self, RunOptions { on_notification: notify, interrupt }: RunOptions) -> Result<Summary> {
+        let Session { directory, plan, mut state, setup: Setup { run, service_key: key, .. }, placement, started_at } =
+            self;
+        let (files, layout) = (SegmentFiles::new(directory), Layout::new(directory.get_path())?);
+        let scenario = parse_scenario(&run.genesis.get_effective_scenario())?;
+        let (listener, addresses) = open_listener(&plan.hosts, state.port).map_err(StartError::from)?;
+        let worker_file = WorkerFile { credentials: Credentials { addresses, key }, build_id: get_build_id()? };
+        let queue_options = QueueOptions {
+            worker_timeout: plan.failover_timeout,
+            stall_timeout: plan.host_timeout,
+            expected_worker_count: plan.hosts.len().max(1),
+            setup_size: SETUP_SLOT_COUNT,
+            first_attempt: AttemptId(u64::from_le_bytes(generate_random_bytes()?)),
+        };
+        let mut log = AttemptLog::open(directory, started_at.elapsed());
+        files.remove_directory(WORKERS_DIRECTORY)?;
+        announce_workers(&files, &placement, &worker_file, directory, notify)?;
+        let processes = WorkerProcesses::start(placement, layout.clone(), &worker_file).map_err(StartError::from)?;
+        let mut workers = WorkerWatch::new(processes, plan.host_timeout);
+        // It is dropped before the workers, which then exit.
+        let pool = Pool::start(listener, key, queue_options, Arc::new(SegmentJob(files.clone())));
+
+        let has_end_boundary = state.load_results(&files);
+        let recorder_options =
+            create_recorder_options(&scenario, &run.genesis, scenario.create_shared_fault_schedule())?;
+        let mut api = Some(RecordApi::start(&files, &run.genesis, recorder_options.backend.clone())?);
+        let mut merging = Merging::create(directory, &recorder_options)?;
+        let end_slot = scenario.get_final_slot() + 1;
+        let coordinator = Coordinator {
+            directory,
+            files: &files,
+            recorder_options: &recorder_options,
+            state: &mut state,
+            pool: &pool,
+            workers: &mut workers,
+            plan: PlanFeed::new(&files, &run, &scenario, end_slot, !has_end_boundary),
+            tasks: TaskSet::new(plan.failover_timeout),
+            merging: &mut merging,
+            log: &mut log,
+            api: &mut api,
+            required_end_slot: end_slot,
+            notify,
+        };
+        let result = coordinator.run_to_end(interrupt);
+        let wall_seconds = log.convert_time(pool.read_time());
+        // The workers' CPU time must not count twice, so it is read before they are reaped.
+        let own_times = ProcessTimes::read_own()?;
+        drop(workers);
+        pool.wait_for_workers();
+        files.remove_directory(WORKERS_DIRECTORY)?;
+        remove_program_copy(&layout)?;
+        let result = match result {
+            Err(error) if error.is::<StartError>() => return Err(error),
+            result => result.map_err(|error| format!("{error:#}")),
+        };
+
+        log.write_changes(&files)?;
+        let mut failures = state.contradictions.clone();
+        failures.extend(result.clone().err().filter(|error| !state.contradictions.contains(error)));
+        let own_seconds = (own_times.user_ms + own_times.kernel_ms) as f64 / 1000.0;
+        let figures = [("worker_count", json!(log.count_workers())), ("coordinator_cpu_seconds", json!(own_seconds))];
+        let report = EngineReport {
+            is_complete: result == Ok(true),
+            wall_seconds,
+            cpu_seconds_per_slot: (log.sum_cpu_seconds() + own_seconds) / merging.merge.get_next_slot().0.max(1) as f64,
+            modelled: ["clock", "CPU times", "disk times", "network links", "proofs"].map(String::from).into(),
+            failures,
+            clock: Some(plan.clock.to_string()),
+            schedule_mismatch_count: state.guide_mismatch_count,
+            mode: Some("segments".into()),
+            segments: Some(SegmentCounts {
+                accepted_count: merging.segment_count,
+                rejected_count: state.dropped_boundary_count,
+                repeated_count: log.count_repetitions(),
+                skipped_boundary_count: state.skipped_boundary_count,
+            }),
+            figures: figures.into_iter().map(|(name, value)| (name.into(), value)).collect(),
+            ..EngineReport::default()
+        };
+        let summary = merging.finish(report)?;
+        api.take().into_iter().for_each(|api| api.wait_for_clients(interrupt));
+        match directory.read_manifest()?.state {
+            slotsim_results::RunState::Complete => remove_temporary_files(directory)?,
+            slotsim_results::RunState::Incomplete => files.remove_directory(STORE_DIRECTORY)?,
+        }
+        Ok(summary)
+    }
+}
+
+fn announce_workers(
+    files: &SegmentFiles,
+    placement: &Placement,
+    worker_file: &WorkerFile,
+    directory: &RunDirectory,
+    notify: &mut dyn FnMut(Notification),
+) -> Result<()> {
+    let message = match placement {
+        Placement::Local => return Ok(()),
+        Placement::Launched(launcher) => format!("starting the workers with: {}", launcher.method.get_command()),
+        Placement::Manual => format!(
+            "waiting for workers, as there is no --launcher or --ssh. Copy {} to each machine, and run there: slotsim worker {WORKER_FILE}",
+            directory.get_path().join(WORKER_FILE).display()
+        ),
+    };
+    files.change_run_file(WORKER_FILE.as_ref(), |path| {
+        slotsim_node::write_secret_file(path, worker_file).map_err(std::io::Error::other)
+    })?;
+    notify(Notification::Notice(message));
+    Ok(())
+}
+
+/// Removes the keys, the plan and the stored results of a complete run.
+pub fn remove_temporary_files(directory: &RunDirectory) -> Result<()> {
+    let files = SegmentFiles::new(directory);
+    files.change_run_file(
+        WORKER_FILE.as_ref(),
+        |path| if path.exists() { std::fs::remove_file(path) } else { Ok(()) },
+    )?;
+    files.remove_directory("")
+}

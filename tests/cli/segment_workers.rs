@@ -1,0 +1,160 @@
+//! `slotsim worker`: a run in segments on several machines, which are processes on this one.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::Stdio;
+
+use nix::sys::signal::Signal;
+use slotsim_node::PortReservation;
+
+use crate::cluster::{Process, Workspace, assert_output, wait_until};
+use crate::segment_defects::spawn_with_defect;
+use crate::segments::{
+    RUN, assert_equals_virtual_run, list_first_slots, list_pids, read_attempts, wait_until_workers_are_gone,
+};
+
+/// Returns the options for `host_count` hosts, and the reservation that keeps other runs off the port.
+fn create_options(host_count: usize) -> (String, PortReservation) {
+    let ports = PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), 1).unwrap();
+    let (hosts, port) = (vec!["127.0.0.1"; host_count].join(","), ports.get_addresses()[0].peer.port());
+    (format!("--hosts {hosts} --first-port {port}"), ports)
+}
+
+fn spawn_coordinator(workspace: &Workspace, arguments: &str) -> Process {
+    let run = workspace.spawn(arguments);
+    wait_until("worker.json exists", || workspace.get_path("out/worker.json").exists());
+    run
+}
+
+fn format_worker_arguments(workspace: &Workspace, name: &str) -> String {
+    format!(
+        "worker out/worker.json --name {name} --directory {}",
+        workspace.get_path("").canonicalize().unwrap().join("scratch").display()
+    )
+}
+
+/// Its tasks cannot pass the scenario's last slot until the result has released its clock.
+fn spawn_worker(workspace: &Workspace, name: &str) -> Process {
+    let mut command = workspace.create_command(&format_worker_arguments(workspace, name));
+    workspace.spawn_command(command.process_group(0).stdout(Stdio::piped()).stderr(Stdio::piped()))
+}
+
+fn list_workers(workspace: &Workspace, outcome: &str) -> Vec<String> {
+    read_attempts(workspace)
+        .into_iter()
+        .filter(|attempt| attempt["outcome"] == outcome)
+        .map(|it| it["worker"].clone())
+        .collect()
+}
+
+fn write_script(workspace: &Workspace, name: &str, text: &str) {
+    fs::write(workspace.get_path(name), format!("#!/bin/sh\n{text}\n")).unwrap();
+    fs::set_permissions(workspace.get_path(name), fs::Permissions::from_mode(0o755)).unwrap();
+}
+
+#[test]
+fn workers_join_leave_vanish_and_outlast_a_killed_coordinator() {
+    let (workspace, (options, _ports)) = (Workspace::new(12, ""), create_options(1));
+    let run = spawn_coordinator(&workspace, &format!("{RUN} {options} --failover-timeout 3s"));
+    let wait_for_task = || {
+        wait_until("only the last task runs", || {
+            !list_first_slots(&workspace, "completed").is_empty() && list_pids(&workspace, "node-template").len() == 10
+        })
+    };
+    for (name, signal) in [("leaving", Signal::SIGTERM), ("killed", Signal::SIGKILL)] {
+        let worker = spawn_worker(&workspace, name);
+        wait_for_task();
+        worker.send_signal(signal);
+        worker.wait_for_output();
+        wait_until_workers_are_gone(&workspace, "scratch");
+    }
+    let worker = spawn_worker(&workspace, "=last");
+    wait_for_task();
+    run.send_signal(Signal::SIGKILL);
+    run.wait_for_output();
+    let run = workspace.spawn("resume out");
+    assert_output(&worker.wait_for_output(), 0, "");
+    assert_equals_virtual_run(&workspace, &run.wait_for_output());
+    assert_eq!(list_workers(&workspace, "accepted"), ["leaving", "'=last"]);
+    wait_until_workers_are_gone(&workspace, "scratch");
+}
+
+#[test]
+fn report_from_a_damaged_disk_is_repeated_on_another_worker() {
+    let (workspace, (options, _ports)) = (Workspace::new(12, ""), create_options(2));
+    let run = spawn_coordinator(&workspace, &format!("{RUN} {options}"));
+    let damaged_worker =
+        spawn_with_defect(&workspace, &format_worker_arguments(&workspace, "damaged"), "shards 0-7 validator-2");
+    wait_until("the first segment has a result", || list_first_slots(&workspace, "completed") == [0]);
+    let worker = spawn_worker(&workspace, "intact");
+    wait_until("the second worker has joined", || fs::read_dir(workspace.get_path("scratch")).unwrap().count() == 2);
+    [&damaged_worker, &worker].into_iter().for_each(Process::release_clock);
+    assert_equals_virtual_run(&workspace, &run.wait_for_output());
+    assert_eq!(
+        (list_workers(&workspace, "unanswered"), list_workers(&workspace, "accepted").contains(&"intact".into())),
+        (vec!["damaged".into()], true)
+    );
+}
+
+#[test]
+fn two_different_results_of_one_task_stop_the_run_for_good() {
+    let (workspace, (options, _ports)) = (Workspace::new(20, ""), create_options(2));
+    let arguments =
+        format!("run small.toml --output out --segments --segment-slots 20 {options} --failover-timeout 2s");
+    let run = spawn_coordinator(&workspace, &arguments);
+    let defect = "nodes 0-19 faults=[{ kind = 'withhold-proof', slots = '5' }]";
+    let first_worker = spawn_with_defect(&workspace, &format_worker_arguments(&workspace, "first"), defect);
+    first_worker.hold_clock_at(2);
+    wait_until("the first worker has its nodes", || list_pids(&workspace, "node-template").len() >= 10);
+    // Its task continues, and sends its result by itself.
+    first_worker.send_signal(Signal::SIGSTOP);
+    let _second_worker = spawn_worker(&workspace, "second");
+    wait_until("the second worker has a result", || list_workers(&workspace, "completed") == ["second"]);
+    first_worker.release_clock();
+    assert_output(&run.wait_for_output(), 3, "two results of slots 0-19 have different end states");
+    first_worker.send_signal(Signal::SIGCONT);
+    assert_output(
+        &workspace.execute("resume out --hosts 127.0.0.1 --launcher env --host-directory scratch"),
+        3,
+        "two results of slots 0-19",
+    );
+}
+
+#[test]
+fn worker_of_another_build_is_refused() {
+    let (workspace, (options, _ports)) = (Workspace::new(4, ""), create_options(1));
+    let _run = spawn_coordinator(&workspace, &format!("{RUN} {options}"));
+    workspace.switch_to_other_build();
+    assert_output(&workspace.execute("worker out/worker.json"), 2, "but the run needs build");
+}
+
+#[test]
+fn launcher_starts_the_workers_and_its_failure_leaves_no_directory() {
+    let (workspace, (options, _ports)) = (Workspace::new(12, ""), create_options(2));
+    let arguments =
+        format!("{RUN} {options} --launcher ./launch --host-directory {}", workspace.get_path("scratch").display());
+    write_script(&workspace, "launch", "exit 7");
+    assert_output(&workspace.execute(&arguments), 2, "no worker has started");
+    assert!(!workspace.get_path("out").exists());
+    write_script(
+        &workspace,
+        "launch",
+        "input=$(cat)\nfor name in a b; do printf %s \"$input\" | \"$@\" --name $name & done; wait",
+    );
+    assert_equals_virtual_run(&workspace, &workspace.execute(&arguments));
+    assert_eq!(fs::read_dir(workspace.get_path("scratch")).unwrap().count(), 0);
+}
+
+#[test]
+fn ssh_leaves_no_copy_of_the_program() {
+    let (workspace, (options, _ports)) = (Workspace::new(4, ""), create_options(1));
+    write_script(&workspace, "ssh", "while [ \"$1\" != -- ]; do shift; done; exec sh -c \"$3\"");
+    let mut command = workspace
+        .create_command(&format!("{RUN} {options} --ssh --host-directory {}", workspace.get_path("scratch").display()));
+    command.env("PATH", format!("{}:{}", workspace.get_path("").display(), std::env::var("PATH").unwrap()));
+    assert_equals_virtual_run(&workspace, &command.output().unwrap());
+    assert_eq!(list_workers(&workspace, "accepted")[0], "127.0.0.1");
+    assert_eq!(fs::read_dir(workspace.get_path("scratch")).unwrap().count(), 0);
+}
