@@ -7,7 +7,7 @@ because all seeds agreed. A few events in one seed of three gave a negative `ci_
 
 ## Options
 
-All were run on the series of `crates/study/sweep/tests/intervals.rs`: 10,000 slots of a two-state Markov chain, 1,000 trials.
+All were run on the series of `crates/study/sweep/tests/it/intervals.rs`: 10,000 slots of a two-state Markov chain, 1,000 trials.
 Each cell is the coverage, and the mean width in percentage points. Each column adds one thing to the one before, except
 the second, which replaces the first.
 

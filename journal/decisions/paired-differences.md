@@ -9,7 +9,7 @@ seeds, and nothing used that.
 ## Options
 
 The first column is the difference in lost slots at the 60% deadline on those runs: 39 events in 3 x 2,000 slots. Coverage is
-from the paired series of `crates/study/sweep/tests/intervals.rs`, 1,000 trials each.
+from the paired series of `crates/study/sweep/tests/it/intervals.rs`, 1,000 trials each.
 
 | Method | That difference | Coverage |
 |---|---|---|
@@ -43,3 +43,30 @@ The page parsed labels with its own pattern, which knew neither `3s/12s` nor `64
 `quantity.rs` parses them once, with the scenario's parsers. The label alone does not decide the type: `2M` is a size or two
 minutes, and `5ms` is a protocol time or a real-world latency that "12 s terms" must not scale. A list of keys would go out of date, so
 the type is looked up in the scenario's JSON Schema.
+
+## One assumption about bursts
+
+With 100 validators the first sweep lost 0 [0, 0.061]% and 0.40 [0.26, 0.59]% of the slots, and the paired difference included zero. The means had the exact interval
+of independent slots. The difference allowed for an unobserved burst of 8 slots in the baseline, which is 0.49 points.
+
+Each point now has one model for each rate: bursts, rare events or rare absences. Its mean and its differences both use it. The added events are among the point's events
+and among the baseline's other slots, so they are exact if either of those is rare and independent. Each side is decided alone, because a point with a partition is
+usually compared with a baseline without one.
+
+The two also disagreed on the length of the unobserved burst: once the observed length for a mean, and twice for a difference. Once had covered only 93.1% of the
+differences, so both now have twice. That changes a mean only if its bursts exceed 4 slots:
+
+| Rate, mean burst, seeds | Coverage and width before | After |
+|---|---|---|
+| 0.16%, 8, 1 | 99.6%, 0.75 | 99.6%, 1.07 |
+| 2.5%, 25, 1 | 95%, 5.2 | 96.6%, 6.5 |
+| 50%, independent, 3 | 99%, 2.99 | 99.6%, 2.99 |
+
+On 24 paired series with at least one independent point, 1,000 trials each, the printed difference covers 95.2 to 100%. Two of the processes have bursts in one point only,
+and one has bursts that its scenario hides. In no trial of any series were the means disjoint while the difference included zero, and the test requires that.
+The difference of the first sweep is now +0.40 [0.24, 0.59].
+
+## Rounding errors
+
+Equal throughputs printed as `74999.999999999971 [74999.999999999898, 75000.000000000044]`, because each row was divided before the sum. The sum of whole bytes now comes
+first. For every other source, figures that agree to one part in 10^10 count as equal, and a difference is rounded to that share of its operands.

@@ -110,7 +110,8 @@ function createDifferenceRow({ axes, metrics }, point, metricIndex, comparedAxis
 /** Returns `mean [low, high]` with two significant digits of the distance to the nearer limit. */
 function formatEstimate({ mean, ci_low, ci_high }) {
   if (ci_low === null) return formatNumber(mean);
-  const distance = d3.min([mean - ci_low, ci_high - mean].filter((value) => value > 0)) ?? 1;
+  // A smaller distance is a rounding error.
+  const distance = d3.min([mean - ci_low, ci_high - mean].filter((value) => value > 1e-10 * Math.abs(mean))) ?? 1;
   const format = d3.format(`,.${Math.max(0, Math.min(12, 1 - Math.floor(Math.log10(distance))))}f`);
   return `${format(mean)} [${format(ci_low)}, ${format(ci_high)}]`;
 }

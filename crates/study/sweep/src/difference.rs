@@ -1,12 +1,9 @@
 //! Paired differences between two points, with their 95% confidence intervals. `journal/decisions/paired-differences.md`
 //! compares the methods.
 
-use crate::{Estimate, PercentileSample, RateSample, estimate::UPPER_QUANTILE};
+use crate::{Estimate, PercentileSample, RateSample, SlotModel, estimate::UPPER_QUANTILE};
 use fixedbitset::FixedBitSet;
 use serde::Serialize;
-
-/// A few bursts often underestimate the burst length. In a mean's interval Student's makes up for that; here this does.
-const UNOBSERVED_BURST_FACTOR: f64 = 2.0;
 
 /// The upper 97.5% limit of the mean of a Poisson count of 0.
 const UNOBSERVED_EVENT_COUNT: f64 = 3.69;
@@ -30,6 +27,8 @@ pub struct Difference {
 pub struct RatePair {
     pub added: RateSample,
     pub removed: RateSample,
+    /// Whether the common events are left out. Otherwise `added` is the run's whole rate, and `removed` its baseline's.
+    pub are_slots_matched: bool,
 }
 
 /// The difference of a figure between a run and its baseline, which rare events can decide.
@@ -54,6 +53,7 @@ impl RatePair {
         Some(RatePair {
             added: sample_excess(events, baseline_events)?,
             removed: sample_excess(baseline_events, events)?,
+            are_slots_matched: true,
         })
     }
 
@@ -99,17 +99,30 @@ impl Difference {
         Some(Difference { estimate, all_seeds_interval: estimate.interval, ..difference })
     }
 
-    /// Returns percentage points. `pairs` has one entry for each seed.
+    /// Returns percentage points. `pairs` has one entry for each seed. The models are those of the two points' means.
     ///
     /// The intervals of the added and of the removed events are combined by the method of variance estimates recovery.
-    pub fn from_rates(pairs: &[RatePair]) -> Option<Difference> {
+    pub fn from_rates(pairs: &[RatePair], model: SlotModel, baseline_model: SlotModel) -> Option<Difference> {
         let differences: Vec<f64> = pairs.iter().map(RatePair::get_percentage_points).collect();
         let seed_estimate = Estimate::from_run_percents(&differences, -100.0..=100.0, UPPER_QUANTILE)?;
         let (added, removed): (Vec<_>, Vec<_>) = pairs.iter().map(|pair| (pair.added, pair.removed)).unzip();
-        let [added_low, added, added_high] =
-            RateSample::estimate_percent(&added, UNOBSERVED_BURST_FACTOR, UPPER_QUANTILE);
-        let [removed_low, removed, removed_high] =
-            RateSample::estimate_percent(&removed, UNOBSERVED_BURST_FACTOR, UPPER_QUANTILE);
+        let matched_count = pairs.iter().filter(|pair| pair.are_slots_matched).count();
+        // A matched event of one side is an event of `own_model`, and an absence of `other_model`.
+        let estimate_side = |samples: &[RateSample], own_model, other_model| {
+            let is_independent = match (own_model, other_model) {
+                (SlotModel::RareEvents, _) => true,
+                (SlotModel::Bursts, SlotModel::RareAbsences) => matched_count == pairs.len(),
+                (SlotModel::Bursts, _) => false,
+                (SlotModel::RareAbsences, SlotModel::Bursts) => matched_count == 0,
+                (SlotModel::RareAbsences, _) => true,
+            };
+            match is_independent {
+                true => RateSample::estimate_independent_percent(samples),
+                false => RateSample::estimate_percent(samples, UPPER_QUANTILE),
+            }
+        };
+        let [added_low, added, added_high] = estimate_side(&added, model, baseline_model);
+        let [removed_low, removed, removed_high] = estimate_side(&removed, baseline_model, model);
         // No slot is both added and removed, so the rates correlate like two cells of a multinomial distribution.
         // `min` also replaces the NaN of the rates 0 and 100.
         let correlation = -(added * removed / ((100.0 - added) * (100.0 - removed))).sqrt().min(1.0);

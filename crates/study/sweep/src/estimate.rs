@@ -1,5 +1,6 @@
 //! Means over seeds with their 95% confidence intervals. `journal/decisions/intervals.md` compares the methods.
 
+use crate::rounding::{are_equal_figures, round_figure};
 use serde::{Deserialize, Serialize};
 use statrs::{
     distribution::{Beta, ContinuousCDF, Normal, StudentsT},
@@ -14,6 +15,8 @@ pub(crate) const BATCH_COUNT: usize = 10;
 /// A limit allows for one more burst than was observed, of at least this many slots. Without it, runs that happen to
 /// contain no burst, or only short ones, would exclude the true rate.
 const MIN_UNOBSERVED_BURST_LENGTH: f64 = 8.0;
+/// That burst is this many times as long as the observed ones, whose length a few bursts often underestimate.
+const UNOBSERVED_BURST_FACTOR: f64 = 2.0;
 
 /// The mean of one metric over the seeds of one point.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -75,8 +78,8 @@ impl RateSample {
     }
 
     /// Returns the lower limit, the mean and the upper limit of the percentage, from the slots within the runs alone.
-    /// `samples` must not be empty. The unobserved burst is `burst_factor` times as long as the observed ones.
-    pub(crate) fn estimate_percent(samples: &[RateSample], burst_factor: f64, quantile: f64) -> [f64; 3] {
+    /// `samples` must not be empty.
+    pub(crate) fn estimate_percent(samples: &[RateSample], quantile: f64) -> [f64; 3] {
         let rate = samples.iter().map(RateSample::get_percent).mean() / 100.0;
         let squared_run_count = (samples.len() as f64).powi(2);
         let slot_count = RateSample::compute_effective_slot_count(samples);
@@ -85,7 +88,7 @@ impl RateSample {
             / Normal::standard().inverse_cdf(quantile);
         // `max` also replaces the NaN of a rate of 0 or 1.
         let dispersion = (variance * quantile_ratio.powi(2) * slot_count / (rate * (1.0 - rate))).max(1.0);
-        let burst_length = (burst_factor * dispersion).max(MIN_UNOBSERVED_BURST_LENGTH);
+        let burst_length = (UNOBSERVED_BURST_FACTOR * dispersion).max(MIN_UNOBSERVED_BURST_LENGTH);
         let compute_limit = |rate| compute_upper_limit(rate, slot_count, dispersion, burst_length, quantile);
         [1.0 - compute_limit(1.0 - rate), rate, compute_limit(rate)].map(|value| 100.0 * value)
     }
@@ -122,6 +125,9 @@ impl Estimate {
             return Some(Estimate { run_count, mean: first_value, interval: None });
         }
         let mean = values.mean();
+        if values.iter().all(|&value| are_equal_figures(value, first_value)) {
+            return Some(Estimate { run_count, mean: round_figure(mean, mean), interval: None });
+        }
         let margin = margin_factor * get_student_quantile(run_count - 1, quantile) * values.std_dev()
             / (run_count as f64).sqrt();
         let interval = ((mean - margin).max(*range.start()), (mean + margin).min(*range.end()));
@@ -137,7 +143,7 @@ impl Estimate {
     pub(crate) fn from_rates_at(samples: &[RateSample], quantile: f64) -> Option<Estimate> {
         let percents: Vec<f64> = samples.iter().map(RateSample::get_percent).collect();
         let estimate = Estimate::from_run_percents(&percents, 0.0..=100.0, quantile)?;
-        let [low, _, high] = RateSample::estimate_percent(samples, 1.0, quantile);
+        let [low, _, high] = RateSample::estimate_percent(samples, quantile);
         Some(estimate.widen_interval(low, high))
     }
 
@@ -183,7 +189,8 @@ impl fmt::Display for Estimate {
             let precision = if self.mean == 0.0 { 2 } else { get_precision(self.mean.abs()) };
             return write!(formatter, "{:.precision$}", self.mean);
         };
-        let distance = [self.mean - low, high - self.mean].into_iter().filter(|&value| value > 0.0).fold(1.0, f64::min);
+        let limits = [low, high].into_iter().filter(|&limit| !are_equal_figures(limit, self.mean));
+        let distance = limits.map(|limit| (limit - self.mean).abs()).fold(1.0, f64::min);
         let precision = get_precision(distance);
         write!(formatter, "{:.precision$} [{low:.precision$}, {high:.precision$}]", self.mean)
     }

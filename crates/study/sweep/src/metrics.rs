@@ -1,6 +1,7 @@
 //! The figures that a sweep takes from each run. They leave out the slots that unplanned failures have marked.
 
-use crate::{AmountPair, Difference, Estimate, PercentileSample, RatePair, RateSample, estimate::UPPER_QUANTILE};
+use crate::{AmountPair, Difference, Estimate, PercentileSample, RatePair, RateSample, SlotModel};
+use crate::{estimate::UPPER_QUANTILE, rounding::subtract_figures};
 use anyhow::{Context, Result};
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
@@ -41,8 +42,8 @@ enum Source {
     Amount(fn(&Summary) -> f64),
     /// The mean of a percentage over the unmarked rows that have it.
     RowMean(fn(&SlotRow) -> Option<f64>),
-    /// The sum of a figure that is never negative over the unmarked rows, whose number is the last argument.
-    RowSum(fn(&Summary, &SlotRow, f64) -> f64),
+    /// The sum of a whole number over the unmarked rows, divided by a function of the number of those rows.
+    RowSum(fn(&SlotRow) -> f64, fn(&Summary, f64) -> f64),
 }
 
 /// One run's contribution to a metric.
@@ -71,11 +72,11 @@ impl Sample {
             }
             (Sample::Amount { value, event_size }, Sample::Amount { value: baseline, event_size: baseline_size }) => {
                 PairSample::Amount(AmountPair {
-                    difference: value - baseline,
+                    difference: subtract_figures(value, baseline),
                     event_size: event_size.max(baseline_size),
                 })
             }
-            _ => PairSample::Figure(self.get_value() - baseline.get_value()),
+            _ => PairSample::Figure(subtract_figures(self.get_value(), baseline.get_value())),
         }
     }
 
@@ -126,7 +127,7 @@ impl Measurement {
             return self.sample.subtract_figure(baseline.sample);
         };
         let match_slots = || RatePair::from_events(self.events.as_ref()?, baseline.events.as_ref()?);
-        PairSample::Rate(match_slots().unwrap_or(RatePair { added, removed }))
+        PairSample::Rate(match_slots().unwrap_or(RatePair { added, removed, are_slots_matched: false }))
     }
 }
 
@@ -159,7 +160,7 @@ impl Metric {
     /// Returns the value in `run` minus that in `baseline`, with an interval if this is a rate.
     pub fn subtract_runs(&self, run: (&Summary, &[SlotRow]), baseline: (&Summary, &[SlotRow])) -> Option<Difference> {
         let [run, baseline] = [run, baseline].map(|(summary, rows)| self.measure_run(summary, rows));
-        estimate_difference(&[run?.subtract_baseline(&baseline?)])
+        estimate_difference(&[run?.subtract_baseline(&baseline?)], [SlotModel::Bursts; 2])
     }
 
     pub fn get_difference_unit(&self) -> &'static str {
@@ -207,12 +208,13 @@ impl Metric {
                 let mean = rows.iter().filter(|row| !row.is_marked()).filter_map(get_percent).mean();
                 mean.is_finite().then_some(Measurement { sample: Sample::Figure(mean), events: None })
             }
-            Source::RowSum(compute_term) => {
+            Source::RowSum(get_term, compute_divisor) => {
                 let rows = Vec::from_iter(rows.iter().filter(|row| !row.is_marked()));
-                let terms = rows.iter().map(|row| compute_term(summary, row, rows.len() as f64));
+                let (terms, divisor) =
+                    (rows.iter().map(|row| get_term(row)), compute_divisor(summary, rows.len() as f64));
                 // `max` replaces the NaN of a run without blocks.
-                let event_size = terms.clone().filter(|&term| term > 0.0).quadratic_mean().max(0.0);
-                let sample = Sample::Amount { value: terms.sum(), event_size };
+                let event_size = (terms.clone().filter(|&term| term > 0.0).quadratic_mean() / divisor).max(0.0);
+                let sample = Sample::Amount { value: terms.sum::<f64>() / divisor, event_size };
                 (!rows.is_empty()).then_some(Measurement { sample, events: None })
             }
             Source::Total(compute_total, _) => {
@@ -228,16 +230,21 @@ impl Metric {
         self.estimate_mean_at(samples, UPPER_QUANTILE)
     }
 
-    /// Like [`Metric::estimate_mean`], for a scenario whose slots are independent. Rare events get the exact interval.
-    pub fn estimate_mean_of_independent_slots(&self, samples: &[Sample]) -> Option<Estimate> {
+    /// Like [`Metric::estimate_mean`], and with the model that the point's differences must share. Rare events get the
+    /// exact interval if the scenario `has_independent_slots`.
+    pub(crate) fn estimate_point(
+        &self,
+        samples: &[Sample],
+        has_independent_slots: bool,
+    ) -> (Option<Estimate>, SlotModel) {
         // A set of slots, such as a stall, has several consecutive ones by its definition or its cause.
         let get_rate = |sample: &Sample| match (sample, &self.source) {
             (&Sample::Rate(rate), Source::Rows(_)) => Some(rate),
             _ => None,
         };
-        match samples.iter().map(get_rate).collect::<Option<Vec<_>>>() {
-            Some(rates) => Estimate::from_independent_rates(&rates),
-            None => self.estimate_mean(samples),
+        match samples.iter().map(get_rate).collect::<Option<Vec<_>>>().filter(|_| has_independent_slots) {
+            Some(rates) => (Estimate::from_independent_rates(&rates), SlotModel::from_independent_rates(&rates)),
+            None => (self.estimate_mean(samples), SlotModel::Bursts),
         }
     }
 
@@ -251,7 +258,7 @@ impl Metric {
         let range = match &self.source {
             Source::Figure(_, range) | Source::Total(_, range) => Some(range.clone()),
             Source::Amount(_) => Some(f64::NEG_INFINITY..=f64::INFINITY),
-            Source::Arrivals(..) | Source::RowSum(_) | Source::Count(_) => Some(0.0..=f64::INFINITY),
+            Source::Arrivals(..) | Source::RowSum(..) | Source::Count(_) => Some(0.0..=f64::INFINITY),
             Source::RowMean(_) => Some(0.0..=100.0),
             // A run that 0.6.0 has reduced holds only the percentage.
             Source::Validators(_) if samples.clone().any(|sample| matches!(sample, Sample::Figure(_))) => {
@@ -268,8 +275,11 @@ impl Metric {
     }
 }
 
-/// `samples` are of one metric, and so of one kind.
-pub(crate) fn estimate_difference(samples: &[PairSample]) -> Option<Difference> {
+/// `samples` are of one metric, and so of one kind. The models apply if it is a rate.
+pub(crate) fn estimate_difference(
+    samples: &[PairSample],
+    [model, baseline_model]: [SlotModel; 2],
+) -> Option<Difference> {
     let (mut rates, mut percentiles, mut amounts, mut figures) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for &sample in samples {
         match sample {
@@ -283,7 +293,7 @@ pub(crate) fn estimate_difference(samples: &[PairSample]) -> Option<Difference> 
     if figures.is_empty() && !percentiles.is_empty() {
         return Difference::from_percentiles(&percentiles);
     }
-    Difference::from_rates(&rates)
+    Difference::from_rates(&rates, model, baseline_model)
         .or_else(|| Difference::from_amounts(&amounts))
         .or_else(|| Difference::from_values(&figures))
 }
@@ -469,15 +479,16 @@ pub const METRICS: &[Metric] = &[
         name: "proven_bytes_per_second",
         title: "Throughput",
         unit: "bytes per real-world second",
-        source: Source::RowSum(|run, row, row_count| {
-            f64::from(row.get_proven_bytes()) / (row_count * run.get_real_world_slot_seconds())
-        }),
+        source: Source::RowSum(
+            |row| row.get_proven_bytes().into(),
+            |run, row_count| row_count * run.get_real_world_slot_seconds(),
+        ),
     },
     Metric {
         name: "proposer_revenue",
         title: "Proposers' revenue",
         unit: "gwei",
-        source: Source::RowSum(|_, row, _| row.bid_value.unwrap_or(0) as f64),
+        source: Source::RowSum(|row| row.bid_value.unwrap_or(0) as f64, |_, _| 1.0),
     },
     define_arrival_percentile("transaction_latency_p50_ms", "Transaction latency, p50", 50, get_transaction_latencies),
     define_arrival_percentile("transaction_latency_p99_ms", "Transaction latency, p99", 99, get_transaction_latencies),

@@ -1,7 +1,7 @@
 //! Intervals for the percentiles of runs, which a few rare slots can decide. `journal/bugs/sweeps-and-searches/percentile-intervals.md`
 //! has their coverage.
 
-use crate::Estimate;
+use crate::{Estimate, rounding::subtract_figures};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
@@ -49,8 +49,9 @@ impl PercentileSample {
     }
 
     pub(crate) fn subtract_baseline(self, baseline: PercentileSample) -> PercentileSample {
-        let replicates = std::array::from_fn(|index| self.replicates[index] - baseline.replicates[index]);
-        PercentileSample { value: self.value - baseline.value, replicates }
+        let replicates =
+            std::array::from_fn(|index| subtract_figures(self.replicates[index], baseline.replicates[index]));
+        PercentileSample { value: subtract_figures(self.value, baseline.value), replicates }
     }
 
     /// Returns the mean, with an interval that contains Student's at every rank.

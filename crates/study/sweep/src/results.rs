@@ -2,7 +2,7 @@
 
 use crate::metrics::{Measurement, PairSample, Sample, estimate_difference};
 use crate::reduction::{EXIT_VIOLATED, read_measurements};
-use crate::{AxisType, Difference, Estimate, METRICS, Run, SweepDirectory};
+use crate::{AxisType, Difference, Estimate, METRICS, Run, SlotModel, SweepDirectory};
 use anyhow::Result;
 use serde::{Serialize, Serializer};
 use slotsim_results::{EXIT_INCOMPLETE, Finding, PromiseStatus, RunDirectory, Summary};
@@ -77,16 +77,20 @@ impl Comparison {
         }
     }
 
-    fn estimate_scaled_differences(&self) -> Vec<Option<Difference>> {
-        self.estimate_metric_differences(&self.scaled_samples)
-    }
-
-    fn estimate_differences(self) -> Vec<Option<Difference>> {
-        self.estimate_metric_differences(&self.samples)
-    }
-
-    fn estimate_metric_differences(&self, metric_samples: &[Vec<PairSample>]) -> Vec<Option<Difference>> {
-        let mut differences = Vec::from_iter(metric_samples.iter().map(|samples| estimate_difference(samples)));
+    /// `point_models` has the model of each metric at each point.
+    fn estimate_differences(
+        &self,
+        metric_samples: &[Vec<PairSample>],
+        point_index: usize,
+        point_models: &[Vec<SlotModel>],
+    ) -> Vec<Option<Difference>> {
+        let estimate_metric = |(metric_index, samples): (usize, &Vec<PairSample>)| {
+            estimate_difference(
+                samples,
+                [point_index, self.baseline_index].map(|index| point_models[index][metric_index]),
+            )
+        };
+        let mut differences = Vec::from_iter(metric_samples.iter().enumerate().map(estimate_metric));
         for difference in differences.iter_mut().flatten().filter(|_| self.are_faults_redrawn) {
             difference.estimate.interval = difference.all_seeds_interval;
         }
@@ -165,7 +169,21 @@ impl SweepResults {
             }
         }
         let axis_types: Vec<_> = manifest.axes.iter().map(AxisType::from_axis).collect();
-        let points = points.into_iter().enumerate().map(|(point_index, (runs, comparisons))| {
+        let estimate_point = |(point_index, (runs, _)): (usize, &(Vec<RunResult>, _))| -> (Vec<_>, Vec<_>) {
+            let has_independent_slots = manifest.independent_slots.get(point_index) == Some(&true);
+            let list_samples = |index: usize| Vec::from_iter(runs.iter().filter_map(|run| run.samples[index]));
+            let metrics = METRICS.iter().enumerate();
+            metrics.map(|(index, metric)| metric.estimate_point(&list_samples(index), has_independent_slots)).unzip()
+        };
+        let (point_estimates, point_models): (Vec<_>, Vec<_>) = points.iter().enumerate().map(estimate_point).unzip();
+        let points = points.into_iter().zip(point_estimates).enumerate();
+        let points = points.map(|(point_index, ((runs, comparisons), estimates))| {
+            let list_differences = |get_samples: fn(&Comparison) -> &Vec<Vec<PairSample>>| {
+                let estimate_differences = |comparison: &Comparison| {
+                    comparison.estimate_differences(get_samples(comparison), point_index, &point_models)
+                };
+                comparisons.iter().map(|entry| entry.as_ref().map(estimate_differences)).collect()
+            };
             let labels = manifest.get_labels(point_index);
             PointResult {
                 quantities: (axis_types.iter().zip(&labels))
@@ -174,20 +192,9 @@ impl SweepResults {
                     })
                     .collect(),
                 labels: labels.into_iter().map(String::from).collect(),
-                estimates: (METRICS.iter().enumerate())
-                    .map(|(index, metric)| {
-                        let samples = Vec::from_iter(runs.iter().filter_map(|run| run.samples[index]));
-                        match manifest.independent_slots.get(point_index) {
-                            Some(true) => metric.estimate_mean_of_independent_slots(&samples),
-                            _ => metric.estimate_mean(&samples),
-                        }
-                    })
-                    .collect(),
-                scaled_differences: comparisons
-                    .iter()
-                    .map(|entry| entry.as_ref().map(Comparison::estimate_scaled_differences))
-                    .collect(),
-                differences: comparisons.into_iter().map(|entry| entry.map(Comparison::estimate_differences)).collect(),
+                estimates,
+                differences: list_differences(|comparison| &comparison.samples),
+                scaled_differences: list_differences(|comparison| &comparison.scaled_samples),
                 runs,
             }
         });

@@ -2,7 +2,7 @@
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use slotsim_sweep::{AmountPair, Difference, Estimate, RatePair, RateSample};
+use slotsim_sweep::{AmountPair, Difference, Estimate, RatePair, RateSample, SlotModel};
 
 const TRIAL_COUNT: usize = 1000;
 /// 95%, less two standard errors of a share of `TRIAL_COUNT` trials.
@@ -207,6 +207,11 @@ fn other_metrics_use_student_quantile_within_their_range() {
 #[derive(Clone, Copy, Debug)]
 struct PairedProcess {
     common_rate: f64,
+    common_burst_length: Option<f64>,
+    /// Whether the scenarios of the run and of its baseline give no cause for bursts.
+    has_independent_slots: [bool; 2],
+    /// Whether the metric counts the slots without an event, as `proven_percent` does.
+    is_complement: bool,
     added: Process,
     removed: Process,
 }
@@ -223,20 +228,48 @@ impl PairedProcess {
     ) -> PairedProcess {
         let [added, removed] = [added, removed]
             .map(|(rate, length)| Process { seed_spread, ..Process::new(PAIR_SLOT_COUNT, rate, length) });
-        PairedProcess { common_rate, added, removed }
+        PairedProcess {
+            common_rate,
+            common_burst_length: Some(25.0),
+            has_independent_slots: [false; 2],
+            is_complement: false,
+            added,
+            removed,
+        }
     }
 
-    /// Returns the runs of one seed, and that seed's expected difference in percentage points.
-    fn draw_pair(&self, random: &mut StdRng) -> (RatePair, f64) {
-        let common_events =
-            Process::new(PAIR_SLOT_COUNT, self.common_rate, Some(25.0)).draw_events(self.common_rate, random);
+    /// Returns the events of the run and of the baseline of one seed, and their expected difference in percentage points.
+    fn draw_pair(&self, random: &mut StdRng) -> ([FixedBitSet; 2], f64) {
+        let common_events = Process::new(PAIR_SLOT_COUNT, self.common_rate, self.common_burst_length)
+            .draw_events(self.common_rate, random);
         let [(events, rate), (baseline_events, baseline_rate)] = [self.added, self.removed].map(|process| {
             let rate = process.draw_rate(random);
             let own_events = process.draw_events(rate, random);
-            (create_events(|slot| common_events[slot] || own_events[slot]), rate)
+            (create_events(|slot| (common_events[slot] || own_events[slot]) != self.is_complement), rate)
         });
-        let expected = 100.0 * (1.0 - self.common_rate) * (rate - baseline_rate);
-        (RatePair::from_events(&events, &baseline_events).unwrap(), expected)
+        ([events, baseline_events], self.compute_difference(rate, baseline_rate))
+    }
+
+    fn compute_difference(&self, rate: f64, baseline_rate: f64) -> f64 {
+        (if self.is_complement { -100.0 } else { 100.0 }) * (1.0 - self.common_rate) * (rate - baseline_rate)
+    }
+
+    /// Returns the means of the point and of its baseline, and their difference, as a sweep computes them.
+    fn estimate_seeds(&self, seed_events: &[[FixedBitSet; 2]]) -> ([Estimate; 2], Difference) {
+        let [(estimate, model), (baseline_estimate, baseline_model)] = [0, 1].map(|index| {
+            let sample_events = |events: &[FixedBitSet; 2]| {
+                RateSample::from_events(&Vec::from_iter((0..PAIR_SLOT_COUNT).map(|slot| events[index][slot]))).unwrap()
+            };
+            let samples = Vec::from_iter(seed_events.iter().map(sample_events));
+            match self.has_independent_slots[index] {
+                true => (Estimate::from_independent_rates(&samples), SlotModel::from_independent_rates(&samples)),
+                false => (Estimate::from_rates(&samples), SlotModel::Bursts),
+            }
+        });
+        let pairs =
+            Vec::from_iter(seed_events.iter().flat_map(|[events, baseline]| RatePair::from_events(events, baseline)));
+        let difference = Difference::from_rates(&pairs, model, baseline_model).unwrap();
+        ([estimate, baseline_estimate].map(Option::unwrap), difference)
     }
 }
 
@@ -246,14 +279,18 @@ fn create_events(is_event: impl Fn(usize) -> bool) -> FixedBitSet {
     events
 }
 
-/// Asserts the coverage of the difference on the drawn seeds, and of that over all seeds.
+/// Asserts the coverage of the difference on the drawn seeds, and of that over all seeds. The difference must also exclude
+/// zero whenever the intervals of the two means are disjoint.
 fn assert_difference_coverage(process: PairedProcess, seed_count: usize) {
-    let all_seeds_expected = 100.0 * (1.0 - process.common_rate) * (process.added.rate - process.removed.rate);
-    let (mut random, mut counts) = (StdRng::seed_from_u64(1), [0; 4]);
+    let all_seeds_expected = process.compute_difference(process.added.rate, process.removed.rate);
+    let (mut random, mut counts, mut contradiction_count) = (StdRng::seed_from_u64(1), [0; 4], 0);
     for _ in 0..TRIAL_COUNT {
         let (pairs, expected_values): (Vec<_>, Vec<f64>) =
             (0..seed_count).map(|_| process.draw_pair(&mut random)).unzip();
-        let Difference { estimate, all_seeds_interval, .. } = Difference::from_rates(&pairs).unwrap();
+        let (means, difference @ Difference { estimate, all_seeds_interval, .. }) = process.estimate_seeds(&pairs);
+        let [(low, high), (baseline_low, baseline_high)] = means.map(|mean| mean.interval.unwrap());
+        let are_means_disjoint = low > baseline_high || high < baseline_low;
+        contradiction_count += usize::from(are_means_disjoint && difference.count_significant_intervals() == 0);
         assert_eq!((estimate.interval.is_some(), all_seeds_interval.is_some()), (true, seed_count > 1));
         let checks = [
             (estimate.interval, expected_values.iter().sum::<f64>() / seed_count as f64),
@@ -270,6 +307,7 @@ fn assert_difference_coverage(process: PairedProcess, seed_count: usize) {
     let line = format!("{process:?}, {seed_count} seeds: coverage {coverages:.3?}, containing zero {zero_shares:.3?}");
     println!("{line}");
     assert!(coverages.iter().all(|&coverage| coverage >= MIN_COVERAGE), "{line}");
+    assert_eq!(contradiction_count, 0, "{line}");
 }
 
 #[test]
@@ -294,6 +332,36 @@ fn covers_a_paired_difference() {
 }
 
 #[test]
+fn covers_a_difference_of_rare_independent_events() {
+    for (common_rate, added, removed, has_independent_slots) in [
+        (0.0, (0.004, None), (0.0, None), [true, true]),
+        (0.0, (0.000_3, None), (0.000_3, None), [true, true]),
+        (0.004, (0.002, None), (0.001, None), [true, true]),
+        (0.0, (0.009, None), (0.002, None), [true, true]),
+        (0.0, (0.3, None), (0.001, None), [true, true]),
+        // The scenario hides these bursts, so only the events can show them.
+        (0.0, (0.008, Some(2.0)), (0.0, None), [true, true]),
+        (0.0, (0.003, Some(8.0)), (0.003, None), [false, true]),
+        (0.0, (0.004, None), (0.02, Some(8.0)), [true, false]),
+    ] {
+        for (seed_count, is_complement) in [(1, false), (3, false), (3, true)] {
+            let process = PairedProcess::new(common_rate, added, removed, 0.0);
+            let process = PairedProcess { common_burst_length: None, has_independent_slots, is_complement, ..process };
+            assert_difference_coverage(process, seed_count);
+        }
+    }
+}
+
+#[test]
+fn rounding_errors_give_no_interval() {
+    let values = [74_999.999_999_999_97, 75_000.0, 74_999.999_999_999_94];
+    let estimate = Estimate::from_values(&values, 0.0..=f64::INFINITY);
+    assert_eq!(estimate, Some(Estimate { run_count: 3, mean: 75_000.0, interval: None }));
+    let estimate = Estimate { run_count: 3, mean: 0.1 + 0.2, interval: Some((0.3, 0.9)) };
+    assert_eq!(estimate.to_string(), "0.30 [0.30, 0.90]");
+}
+
+#[test]
 fn all_seeds_interval_covers_a_difference_that_depends_on_the_seed() {
     for (added_rate, removed_rate) in [(0.007, 0.0), (0.2, 0.0), (0.2, 0.2)] {
         for seed_count in [2, 3, 10] {
@@ -308,7 +376,7 @@ fn common_events_do_not_widen_a_difference() {
     let estimate_difference = |common_count: usize| {
         let events = create_events(|slot| slot < common_count || (slot >= 1000 && slot % 50 == 0));
         let pair = RatePair::from_events(&events, &create_events(|slot| slot < common_count)).unwrap();
-        Difference::from_rates(&[pair; 3]).unwrap()
+        Difference::from_rates(&[pair; 3], SlotModel::Bursts, SlotModel::Bursts).unwrap()
     };
     let difference = estimate_difference(500);
     assert_eq!(difference, estimate_difference(0));

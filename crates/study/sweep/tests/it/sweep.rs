@@ -315,7 +315,8 @@ fn differences_pair_each_point_with_the_first_value_of_each_key() {
         runs.iter().find(|row| row["run"] == format!("runs/{name}")).unwrap()[metric].parse::<f64>().unwrap()
     };
     let row = differences.iter().find(|row| row["metric"] == metric && row["builders.count"] == "4").unwrap();
-    assert_eq!(row["mean"].parse(), Ok(read_value("point-002-seed-6") - read_value("point-000-seed-6")));
+    let expected = read_value("point-002-seed-6") - read_value("point-000-seed-6");
+    assert!(expected.abs() > 1.0 && (row["mean"].parse::<f64>().unwrap() - expected).abs() < 1e-6, "{row:?}");
 }
 
 #[test]
@@ -579,4 +580,22 @@ fn false_acceptance_without_an_event_has_an_upper_limit() {
     let mean = means.iter().find(|row| row["metric"] == "false_acceptance_percent").unwrap();
     // 140 validators have not accepted, so the exact upper limit is 2.6%.
     assert!(mean["mean"] == "0" && (2.6..30.0).contains(&mean["ci_high"].parse::<f64>().unwrap()), "{mean:?}");
+}
+
+#[test]
+fn difference_from_a_point_without_events_has_the_exact_limits_of_the_means() {
+    let faults = "arm=none(),vanish(faults=[{kind='vanish',slots='50',every=125}])";
+    let mut options = create_grid_options(&[faults], &["validators.count=4", "payload.size=1kB"], 2);
+    options.overrides.slots = Some(1000);
+    let output = tempfile::tempdir().unwrap();
+    execute_sweep(&Grid::new(options).unwrap(), output.path(), VirtualRunner::default());
+    let results = SweepResults::read(&SweepDirectory::open(output.path()).unwrap()).unwrap();
+    // `noop_percent` and `proven_percent`
+    for (index, sign) in [(0, 1.0), (2, -1.0)] {
+        let (low, high) = results.points[1].differences[0].as_ref().unwrap()[index].unwrap().estimate.interval.unwrap();
+        // Garwood's limits in 2,000 slots are 0.457 and 1.299% for 16 events, and 0.184% for none.
+        let expected = [0.8 - f64::hypot(0.8 - 0.457, 0.184), 1.299];
+        let limits = if sign > 0.0 { [low, high] } else { [-high, -low] };
+        assert!(limits.iter().zip(expected).all(|(limit, expected)| (limit - expected).abs() < 0.005), "{limits:?}");
+    }
 }
