@@ -27,6 +27,7 @@ mod data_files;
 mod economics;
 mod file_cache;
 mod fork;
+mod key_usage;
 mod latency_matrix;
 mod load;
 mod network;

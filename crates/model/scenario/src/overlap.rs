@@ -13,9 +13,7 @@ pub enum Overlap {
 
 /// Returns how much of `assignment` is replaced when `later_key` is set after it.
 pub fn compute_overlap(assignment: &str, later_key: &str) -> Overlap {
-    let (key, text) = assignment.split_once('=').unwrap_or((assignment, ""));
-    let leaf_keys = list_leaf_keys(normalize_key(key), &text.trim().parse().unwrap_or_else(|_| text.into()));
-    let later_key = normalize_key(later_key);
+    let (leaf_keys, later_key) = (list_assigned_keys(assignment), normalize_key(later_key));
     let is_replaced = |key: &&String| {
         let first_difference = key.split('.').zip(later_key.split('.')).find(|(left, right)| left != right);
         first_difference.is_none_or(|(left, right)| [left, right].iter().all(|name| DISTRIBUTION_KEYS.contains(name)))
@@ -25,6 +23,12 @@ pub fn compute_overlap(assignment: &str, later_key: &str) -> Overlap {
         count if count < leaf_keys.len() => Overlap::Partial,
         _ => Overlap::Full,
     }
+}
+
+/// Returns the dotted key of each scalar in `assignment`.
+pub(crate) fn list_assigned_keys(assignment: &str) -> Vec<String> {
+    let (key, text) = assignment.split_once('=').unwrap_or((assignment, ""));
+    list_leaf_keys(normalize_key(key), &text.trim().parse().unwrap_or_else(|_| text.into()))
 }
 
 fn list_leaf_keys(key: String, value: &Value) -> Vec<String> {

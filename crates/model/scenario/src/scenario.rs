@@ -128,6 +128,11 @@ impl Scenario {
         &self.settings
     }
 
+    /// Returns the strategy of each builder.
+    pub(crate) fn get_strategies(&self) -> &[crate::settings::Strategy] {
+        &self.economics.strategies
+    }
+
     /// Returns the number of slots that have faults and results: slots 1 to this one.
     pub fn get_slot_count(&self) -> u64 {
         self.settings.slots
