@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pandas as pd
 
-FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6)
+FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7)
 
 
 def read_varied_keys(directory: Path) -> list[str]:

@@ -11,6 +11,7 @@ mod engine;
 mod live;
 mod output;
 mod progress;
+mod sweep_runner;
 mod unstarted_run;
 
 use std::process::ExitCode;

@@ -80,7 +80,6 @@ impl ProgressDisplay {
 pub struct SweepProgress {
     bar: ProgressBar,
     run_count: usize,
-    slot_count: u64,
     started_at: Instant,
     state: Mutex<SweepState>,
 }
@@ -96,7 +95,7 @@ impl SweepProgress {
         let (bar, started_at) = (create_bar(), Instant::now());
         bar.set_length(slot_count);
         let state = SweepState { finished_run_count: 0, logged_at: started_at }.into();
-        SweepProgress { bar, run_count, slot_count, started_at, state }
+        SweepProgress { bar, run_count, started_at, state }
     }
 
     pub fn print_line(&self, line: &str) {
@@ -107,7 +106,7 @@ impl SweepProgress {
         let mut state = self.state.lock().expect("no thread panics while it holds the state");
         self.bar.inc(count);
         let format_line = || {
-            let share = (self.bar.position().max(1) as f64 / self.slot_count as f64).min(1.0);
+            let share = (self.bar.position().max(1) as f64 / self.bar.length().unwrap_or(0) as f64).min(1.0);
             let remaining = FormattedDuration(self.started_at.elapsed().mul_f64(1.0 / share - 1.0));
             format!(
                 "{}/{} runs, {:.0}% of the slots, {remaining} left",
@@ -122,6 +121,17 @@ impl SweepProgress {
             eprintln!("{}", format_line());
             state.logged_at = Instant::now();
         }
+    }
+
+    /// Leaves out slots that an earlier command has simulated.
+    pub fn skip_slots(&self, count: u64) {
+        self.bar.dec_length(count);
+    }
+
+    /// Counts a run that another process has executed meanwhile.
+    pub fn add_foreign_run(&self, slot_count: u64) {
+        self.state.lock().expect("no thread panics while it holds the state").finished_run_count += 1;
+        self.add_slots(slot_count);
     }
 
     pub fn finish_run(&self, description: &str) {

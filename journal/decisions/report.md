@@ -84,6 +84,7 @@ then needs 280 of the 300 ms before the prevote deadline. Such a slot takes abou
 - Slurm tells a task the count, the lowest and highest id and the step of its array, so `--array=3,5` looks like a new array of
   two. The sweep now records the first array. Letting every task take any unlocked run would need no record, but it would rest on
   `flock` between machines for every run, and a task's exit status would no longer describe a known set of runs.
+  [That later became the design](interrupted-studies.md#job-arrays).
 
 ## Runs that have not ended
 

@@ -1,7 +1,7 @@
 //! `slotsim search`.
 
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -47,7 +47,7 @@ pub struct Arguments {
     /// Overrides a scenario key in every run. Repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     assignments: Vec<String>,
-    /// An empty or new directory for the results [default: a new one under runs/]
+    /// A new directory, or that of the same search to continue it [default: under runs/, named after the search]
     #[arg(long, value_name = "DIR")]
     output: Option<PathBuf>,
     /// Runs at a time, each on one thread [default: the number of cores]
@@ -89,13 +89,15 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
             )
         }
     };
-    let stem = format!("{}-search", Path::new(&scenario).file_stem().unwrap_or_default().display());
     let overrides = Overrides { assignments, slots, seed };
     let search = Search::new(SearchOptions { scenario, overrides, variables, goal, direction, seed_count: seeds })?;
     search.describe_data_files().for_each(|description| eprintln!("{description}"));
     crate::ALLOCATOR.enable_huge_pages();
     let thread_count = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
-    let output_directory = slotsim_results::create_output_directory(output.as_deref(), &stem)?;
+    let directory = search.open_directory(output.as_deref(), retention)?;
+    if let count @ 1.. = directory.count_earlier_results() {
+        eprintln!("continuing the search in {}, which has {count} finished runs", directory.get_path().display());
+    }
     let (interrupt, bar) = (register_interrupt()?, create_bar());
     let on_progress = &|progress| match progress {
         Progress::BatchStarted { description, slot_count } => {
@@ -104,9 +106,10 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
             bar.set_position(0);
         }
         Progress::SlotFinished => bar.inc(1),
+        Progress::SlotsSkipped(count) => bar.dec_length(count),
     };
-    let result = search
-        .execute(&output_directory, ExecutionOptions { thread_count, retention, interrupt: &interrupt, on_progress });
+    let result =
+        search.execute(&directory, ExecutionOptions { thread_count, retention, interrupt: &interrupt, on_progress });
     bar.finish_and_clear();
     Ok(match result {
         Ok((text, exit_status)) => {

@@ -17,7 +17,7 @@ use crate::engine::Engine;
 
 pub use resume::ResumeArguments;
 pub use run::RunArguments;
-pub use sweep::{estimate_sweep_run_bytes, execute_sweep_run};
+pub use sweep::{estimate_sweep_run_bytes, resume_sweep_run, start_sweep_run};
 
 pub const DEFAULT_ENGINE: Engine = Engine::Live;
 

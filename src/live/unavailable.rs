@@ -89,7 +89,17 @@ pub fn estimate_sweep_run_bytes(_: Scenario, _: &Path) -> Result<u64> {
     bail!(LiveEngineUnavailable)
 }
 
-pub fn execute_sweep_run(
+pub fn resume_sweep_run(
+    _: &Scenario,
+    _: &RunDirectory,
+    _: &Arc<AtomicBool>,
+    _: &SweepProgress,
+    _: impl FnMut(u64),
+) -> Result<Option<Summary>> {
+    bail!(LiveEngineUnavailable)
+}
+
+pub fn start_sweep_run(
     _: &Scenario,
     _: &RunDirectory,
     _: &Arc<AtomicBool>,

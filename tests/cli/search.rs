@@ -3,6 +3,7 @@
 use std::fs;
 
 use crate::cluster::{Workspace, assert_output};
+use crate::sweep::assert_virtual_run_continues;
 
 fn read_result(workspace: &Workspace, directory: &str) -> serde_json::Value {
     let bytes = fs::read(workspace.get_path(directory).join("search.json")).unwrap();
@@ -86,9 +87,11 @@ fn exploration_that_ends_inside_a_fault_does_not_fail_the_value() {
 
 #[test]
 fn names_the_fault_that_slots_dropped() {
-    let output = Workspace::new(100, "faults = [{ kind = 'vanish', slots = '99' }]")
-        .execute("search small.toml --slots 20 --maximize faults.0.probability=50%,100% --subject-to noop_percent<30");
+    let workspace = Workspace::new(100, "faults = [{ kind = 'vanish', slots = '99' }]");
+    let command = "search small.toml --slots 20 --subject-to noop_percent<30 --maximize";
+    let output = workspace.execute(&format!("{command} prover.cost=1ms,2ms"));
     assert_output(&output, 0, "Not injected: --slots dropped vanish in slots 99");
+    assert_output(&workspace.execute(&format!("{command} faults.0.probability=50%,100%")), 2, "it needs --slots");
 }
 
 #[test]
@@ -107,4 +110,10 @@ fn keep_summary_changes_no_trial_and_keeps_violating_runs() {
         assert!(path.join("summary.json").exists());
         assert_eq!(path.join("evidence.bin").exists(), line.ends_with("validity"), "{line}");
     }
+}
+
+#[test]
+fn interrupted_search_continues_its_running_run() {
+    let command = "search small.toml --maximize noop_percent --vary prover.cost=1ms,2ms --threads 1 --output out";
+    assert_virtual_run_continues(command, "out/runs/trial-00001");
 }

@@ -1,15 +1,19 @@
 //! `slotsim sweep` and `slotsim report`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 
-use crate::cluster::{Workspace, assert_output, get_text};
+use nix::sys::signal::Signal;
+use slotsim_results::RunDirectory;
 
-fn execute_with(executable: &Path, workspace: &Workspace, arguments: &str, variables: &[(String, usize)]) -> Output {
+use crate::cluster::{Workspace, assert_output, get_text, wait_until};
+
+fn execute_with(executable: &Path, workspace: &Workspace, arguments: &str) -> Output {
     let mut command = Command::new(executable);
     command.args(arguments.split_whitespace()).current_dir(workspace.get_path(""));
-    command.envs(variables.iter().map(|(name, value)| (name, value.to_string()))).output().unwrap()
+    command.output().unwrap()
 }
 
 #[test]
@@ -60,15 +64,15 @@ fn another_build_of_the_same_version_reuses_no_run() {
     let share_command = format!("{command} --output out --share 1/2");
     assert_output(&workspace.execute(command), 0, "0 already finished");
     assert_output(&workspace.execute(&format!("{command} --output out --share 0/2")), 0, "Unfinished runs: 1");
-    assert_output(&execute_with(&copy, &workspace, command, &[]), 0, "2 already finished");
+    assert_output(&execute_with(&copy, &workspace, command), 0, "2 already finished");
 
     run_shell(r#"echo >> "$1""#);
-    assert_output(&execute_with(&copy, &workspace, command, &[]), 0, "0 already finished");
+    assert_output(&execute_with(&copy, &workspace, command), 0, "0 already finished");
     let earlier_rows = std::fs::read(workspace.get_path("out/runs/point-000-seed-1/slots.csv")).unwrap();
     let other_command = share_command.replace("small.toml", "quickstart");
-    assert_output(&execute_with(&copy, &workspace, &other_command, &[]), 2, "holds a different sweep");
+    assert_output(&execute_with(&copy, &workspace, &other_command), 2, "holds a different sweep");
     std::fs::write(workspace.get_path("out/report.md"), "notes").unwrap();
-    let output = execute_with(&copy, &workspace, &share_command, &[]);
+    let output = execute_with(&copy, &workspace, &share_command);
     assert!(workspace.get_path("out/report.md").exists());
     assert_output(&output, 0, "The earlier results are unchanged in out/earlier-results-1");
     assert_output(&output, 0, "Unfinished runs: 1");
@@ -78,27 +82,133 @@ fn another_build_of_the_same_version_reuses_no_run() {
     );
     assert_output(&workspace.execute("report out/earlier-results-1"), 0, "report.html");
     let whole_command = format!("{command} --output out");
-    assert_output(&execute_with(&copy, &workspace, &whole_command, &[]), 0, "1 already finished");
+    assert_output(&execute_with(&copy, &workspace, &whole_command), 0, "1 already finished");
     assert_output(&workspace.execute(&whole_command), 2, "holds a different sweep: the build");
 }
 
+fn create_task_command(workspace: &Workspace, arguments: &str, id: usize) -> Command {
+    let mut command = workspace.create_command(arguments);
+    let variables = [("ID", id), ("COUNT", 8), ("MIN", 0), ("MAX", 7), ("STEP", 1)];
+    command.envs(variables.map(|(suffix, value)| (format!("SLURM_ARRAY_TASK_{suffix}"), value.to_string())));
+    command
+}
+
 #[test]
-fn resubmitted_array_tasks_run_their_own_shares() {
+fn array_task_executes_every_run_that_no_other_process_is_executing() {
     let workspace = Workspace::new(3, "");
-    let execute_task = |id, [count, min, max]: [usize; 3]| {
-        let variables = [("ID", id), ("COUNT", count), ("MIN", min), ("MAX", max), ("STEP", 1)];
-        let variables = variables.map(|(suffix, value)| (format!("SLURM_ARRAY_TASK_{suffix}"), value));
-        let command = "sweep small.toml --vary prover.cost=5ms,10ms --seeds 4 --output out";
-        execute_with(Path::new(env!("CARGO_BIN_EXE_slotsim")), &workspace, command, &variables)
+    let command = "sweep small.toml --vary prover.cost=5ms,10ms --seeds 4 --output";
+    let execute_task =
+        |output, id| create_task_command(&workspace, &format!("{command} {output}"), id).output().unwrap();
+    assert_output(&execute_task("own", 3), 0, "own/runs.csv");
+
+    fs::create_dir_all(workspace.get_path("out/locks")).unwrap();
+    let other_task = fs::File::create(workspace.get_path("out/locks/point-001-seed-2")).unwrap();
+    other_task.lock().unwrap();
+    assert_output(&execute_task("out", 0), 0, "Unfinished runs: 1. Other processes are executing them");
+    assert_output(&workspace.execute(&format!("{command} out")), 3, "Other processes are executing them");
+    other_task.unlock().unwrap();
+    // No task writes the tables after a `resume`.
+    let run_path = workspace.get_path("out/runs/point-001-seed-2");
+    let resume_lock = fs::create_dir(&run_path).map(|()| slotsim_results::lock_directory(&run_path).unwrap()).unwrap();
+    assert_output(&execute_task("out", 1), 3, "is in use by another slotsim process");
+    resume_lock.unlock().unwrap();
+    let output = execute_task("out", 5);
+    assert_output(&output, 0, "8 runs, 7 already finished");
+    assert_output(&output, 0, "out/runs.csv");
+}
+
+/// Interrupts `command` twice, and asserts that the run in `run_name` loses no slot.
+pub fn assert_virtual_run_continues(command: &str, run_name: &str) {
+    let workspace = Workspace::new(3_000_000, "");
+    let path = workspace.get_path(run_name);
+    let count_rows = || RunDirectory::open(&path).and_then(|run| run.read_rows()).map_or(0, |rows| rows.len() as u64);
+    let list_checkpoint_slots = || {
+        let entries = fs::read_dir(path.join("checkpoints")).into_iter().flatten().flatten();
+        let parse_slot = |name: &str| name.strip_prefix("slot-")?.strip_suffix(".bin")?.parse::<u64>().ok();
+        BTreeSet::from_iter(entries.filter_map(|entry| parse_slot(entry.file_name().to_str()?)))
     };
-    assert_output(&execute_task(3, [2, 3, 5]), 2, "pass --share");
-    assert!(!workspace.get_path("out").exists());
-    for id in [0, 1, 2, 4, 6] {
-        assert_output(&execute_task(id, [8, 0, 7]), 0, &format!("in share {id}/8"));
+    let execute_until = |is_met: &dyn Fn() -> bool| {
+        let process = workspace.spawn(command);
+        wait_until("the run has advanced", is_met);
+        process.send_signal(Signal::SIGTERM);
+        assert_output(&process.wait_for_output(), 3, "");
+    };
+    execute_until(&|| count_rows() > 0);
+    let slot = list_checkpoint_slots().pop_last().expect("the interrupt has written a checkpoint");
+    assert!(slot > count_rows(), "the checkpoint of slot {slot} precedes the last row");
+    // A continued run saves its state after its first slot.
+    execute_until(&|| list_checkpoint_slots().contains(&(slot + 1)));
+    assert!(list_checkpoint_slots().len() <= 2);
+}
+
+#[test]
+fn interrupted_sweep_continues_its_virtual_run() {
+    let command = "sweep small.toml --seeds 1 --keep summary --output out";
+    assert_virtual_run_continues(command, "out/runs/point-000-seed-1");
+}
+
+#[test]
+fn interrupted_sweep_continues_its_live_run_and_restarts_one_without_a_plan() {
+    let workspace = Workspace::new(30, "");
+    for (output, has_plan) in [("out", true), ("damaged", false)] {
+        let command = format!("sweep small.toml --engine live --seeds 1 --output {output}");
+        let (process, path) = (workspace.spawn(&command), workspace.get_path(output).join("runs/point-000-seed-1"));
+        let read_rows = || RunDirectory::open(&path).and_then(|directory| directory.read_rows()).unwrap_or_default();
+        wait_until("the run has 5 rows", || read_rows().len() >= 5);
+        process.send_signal(Signal::SIGTERM);
+        assert_output(&process.wait_for_output(), 3, "Repeat this one to continue");
+        let first_block_id = read_rows()[0].block_id;
+        if !has_plan {
+            fs::remove_file(path.join("plan.json")).unwrap();
+        }
+        assert_output(&workspace.execute(&command), 0, if has_plan { "runs.csv" } else { "starts again" });
+        // Each new live run has a new chain id.
+        assert_eq!((read_rows().len(), read_rows()[0].block_id == first_block_id), (30, has_plan));
     }
-    assert_output(&execute_task(7, [8, 0, 7]), 0, "--array=3,5\n");
-    assert_output(&execute_task(3, [2, 3, 5]), 0, "1 runs in share 3/8, 0 already finished");
-    assert_output(&execute_task(5, [2, 3, 5]), 0, "out/runs.csv");
+}
+
+#[test]
+fn more_seeds_reuse_the_default_directory_and_fewer_keep_their_runs() {
+    let workspace = Workspace::new(3, "");
+    assert_output(&workspace.execute("sweep small.toml --seeds 2"), 0, "2 runs, 0 already finished");
+    assert_output(&workspace.execute("sweep small.toml --seeds 3"), 0, "3 runs, 2 already finished");
+    assert_output(&workspace.execute("sweep small.toml --seeds 1"), 0, "The tables omit 2 runs");
+    assert_output(&workspace.execute("sweep small.toml --seeds 3"), 0, "3 runs, 3 already finished");
+}
+
+#[test]
+fn until_width_adds_seeds_until_the_means_and_differences_are_narrow() {
+    let workspace = Workspace::new(20, "faults = [{ kind = 'vanish' }]");
+    let command = "sweep small.toml --vary faults.0.probability=10%,50% --keep summary --until-width";
+    let arguments = format!("{command} noop_percent=15 --threads 1 --output out");
+    let spawn_task =
+        |id| create_task_command(&workspace, &arguments, id).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    for task in [0, 1].map(spawn_task) {
+        assert_output(&task.unwrap().wait_with_output().unwrap(), 0, "out/runs.csv");
+    }
+    let read_table = |name: &str| fs::read_to_string(workspace.get_path("out").join(name)).unwrap();
+    let tables = ["means.csv", "differences.csv"].map(read_table);
+    let rows = Vec::from_iter(
+        tables.iter().flat_map(|table| table.lines()).filter_map(|line| line.split_once(",noop_percent,")),
+    );
+    assert_eq!(rows.len(), 3);
+    for (_, cells) in rows {
+        let numbers = Vec::from_iter(cells.split(',').take(4).map(|cell| cell.parse::<f64>().unwrap()));
+        assert!(numbers[0] > 14.0 && numbers[3] - numbers[2] <= 15.0, "{cells}");
+    }
+    assert!(!get_text(&workspace.execute(&arguments)).contains("slots to simulate"));
+    assert_eq!(["means.csv", "differences.csv"].map(read_table), tables);
+
+    for (options, expected_status, expected) in [
+        ("noop_percent=1e-6 --output out", 3, "needs more than 50000 seeds"),
+        ("option_exercise_percent=1 --output out", 3, "no point has a value of option_exercise_percent"),
+        ("noop_percent=0", 2, "above 0"),
+        ("proof_p50_ms=1%", 2, "the unit of proof_p50_ms is ms"),
+        ("noop_percent=1 --share 0/2", 2, "cannot be used with"),
+    ] {
+        assert_output(&workspace.execute(&format!("{command} {options}")), expected_status, expected);
+        assert!(workspace.get_path("out/means.csv").exists());
+    }
 }
 
 #[test]

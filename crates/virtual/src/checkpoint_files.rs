@@ -9,8 +9,6 @@ use slotsim_state::SavedState;
 use slotsim_types::{Digest, Slot};
 use std::{sync::mpsc, thread};
 
-const MAX_TOTAL_BYTES: u64 = 250_000_000;
-
 /// Hashes everything of which the run in `directory` is a function.
 fn compute_identity(directory: &RunDirectory) -> Result<Identity> {
     let log = InputLog::read_directory(directory.get_path())?;
@@ -31,13 +29,14 @@ pub fn spawn_writer<'scope>(
     scope: &'scope thread::Scope<'scope, '_>,
     directory: &RunDirectory,
     start_slot: Slot,
+    max_total_bytes: u64,
 ) -> Result<mpsc::SyncSender<WriteRequest>> {
     let pinned_directory = directory.get_identity().pin_directory()?;
     let mut writer = CheckpointWriter::new(
         &pinned_directory.get_path(),
         compute_identity(directory)?,
         start_slot.0,
-        MAX_TOTAL_BYTES,
+        max_total_bytes,
     );
     let (sender, requests) = mpsc::sync_channel::<WriteRequest>(0);
     let (path, mut has_warned) = (directory.get_path().join(CHECKPOINT_DIRECTORY), false);

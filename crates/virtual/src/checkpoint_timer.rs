@@ -3,6 +3,7 @@
 use slotsim_types::Slot;
 use std::time::{Duration, Instant};
 
+const MAX_TOTAL_BYTES: u64 = 250_000_000;
 const MIN_INTERVAL: Duration = Duration::from_secs(4);
 /// The interval is at least this many times as long as the latest save.
 const INTERVAL_PER_SAVE_DURATION: u32 = 30;
@@ -15,6 +16,8 @@ pub enum CheckpointSchedule {
     Never,
     /// Every few seconds of wall time.
     Periodic,
+    /// Like `Periodic`, and also at an interrupt of a run on one thread. Only the latest checkpoint and its fallback stay on disk.
+    Latest,
     /// At the start of each of these slots.
     Slots(Vec<Slot>),
 }
@@ -32,9 +35,18 @@ impl CheckpointTimer {
     pub fn is_due_at(&self, slot: Slot) -> bool {
         match &self.schedule {
             CheckpointSchedule::Never => false,
-            CheckpointSchedule::Periodic => Instant::now() >= self.deadline,
+            CheckpointSchedule::Periodic | CheckpointSchedule::Latest => Instant::now() >= self.deadline,
             CheckpointSchedule::Slots(slots) => slots.contains(&slot),
         }
+    }
+
+    pub fn is_due_at_interrupt(&self) -> bool {
+        self.schedule == CheckpointSchedule::Latest
+    }
+
+    /// Returns the disk space for the checkpoints. The latest two are kept whatever their size.
+    pub fn get_max_total_bytes(&self) -> u64 {
+        if self.schedule == CheckpointSchedule::Latest { 0 } else { MAX_TOTAL_BYTES }
     }
 
     pub fn expire_deadline(&mut self) {

@@ -38,6 +38,7 @@ mod setup;
 mod simulation;
 mod slab;
 mod state;
+mod study_runs;
 mod supervisor;
 mod wheel;
 mod worker;
@@ -52,6 +53,7 @@ pub use pilots::{PilotCache, PilotCost, calibrate_bids};
 pub use reporting::{ReadSchedule, generate_reports};
 pub use resume::{EarlierResults, ResumeOutcome, resume};
 pub use setup::NodeWrapper;
+pub use study_runs::{resume_study_run, start_study_run};
 pub use worker::Observer;
 
 use setup::Setup;

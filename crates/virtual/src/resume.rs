@@ -69,13 +69,17 @@ pub fn resume(directory: &RunDirectory, options: RunOptions) -> Result<ResumeOut
     result.and_then(|outcome| removal.map(|()| outcome))
 }
 
-fn find_checkpoint(directory: &RunDirectory) -> Result<Option<Checkpoint>> {
+pub(crate) fn find_checkpoint(directory: &RunDirectory) -> Result<Option<Checkpoint>> {
     let reader = open_checkpoints(directory)?;
     Ok(reader.iter_checkpoints(u64::MAX).find(|checkpoint| reader.has_intact_files(checkpoint)))
 }
 
 /// Truncates the files of `directory` to `checkpoint`, and runs from there.
-fn continue_run(directory: &RunDirectory, checkpoint: Checkpoint, mut options: RunOptions) -> Result<Summary> {
+pub(crate) fn continue_run(
+    directory: &RunDirectory,
+    checkpoint: Checkpoint,
+    mut options: RunOptions,
+) -> Result<Summary> {
     let setup = create_setup(&read_scenario_with_inputs(directory)?, &mut options)?;
     let recorder = Recorder::reopen(directory, setup.create_recorder_options(), &checkpoint.files)?;
     Ok(simulate(&setup, recorder, Some(directory), Some(checkpoint.state), options)?.summary)
@@ -192,7 +196,7 @@ fn finish_replacement(path: &Path) -> Result<()> {
     remove_directory(&source_path)
 }
 
-fn remove_directory(path: &Path) -> Result<()> {
+pub(crate) fn remove_directory(path: &Path) -> Result<()> {
     add_path(ignore_absent(fs::remove_dir_all(path)), path)
 }
 

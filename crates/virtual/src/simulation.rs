@@ -70,7 +70,9 @@ pub fn simulate(
     (usage.wall_time, usage.cpu_time) = (usage.wall_time + pilots.wall_time, usage.cpu_time + pilots.cpu_time);
     supervisor.set_usage(usage);
     thread::scope(|scope| {
-        let writer = directory.map(|directory| spawn_writer(scope, directory, first_slot)).transpose()?;
+        let max_total_bytes = supervisor.checkpoint_timer.get_max_total_bytes();
+        let writer =
+            directory.map(|directory| spawn_writer(scope, directory, first_slot, max_total_bytes)).transpose()?;
         let mut segment_counts = None;
         if let Some(plan) = &plan {
             let outcome = run_segments(plan, &mut supervisor, nodes.take(), |supervisor, nodes| {
@@ -103,6 +105,14 @@ pub fn simulate(
                 let nodes = load_run(state, &mut supervisor)?;
                 workers = create_workers(&supervisor, Some(nodes), workers[0].engine.observer.take())?;
             }
+        }
+        // Several workers may be ahead of the checker when it stops them.
+        if let (Some(writer), [_]) = (&writer, &workers[..])
+            && supervisor.checkpoint_timer.is_due_at_interrupt()
+            && !supervisor.is_complete()
+        {
+            let state = save_run(&supervisor, &NodeStates::save_from(&mut workers, &placement, supervisor.next_slot));
+            send_checkpoint(writer, &mut supervisor, state)?;
         }
         finish_run(supervisor, segment_counts)
     })

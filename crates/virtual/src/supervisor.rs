@@ -124,9 +124,12 @@ impl<'a> Supervisor<'a> {
         self.interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed))
     }
 
-    /// Returns whether an interrupt ends the run within the current slot. The final audit needs the image of an earlier one.
+    /// Returns whether an interrupt ends the run within the current slot. The final audit needs the image of an earlier one,
+    /// and a checkpoint needs the end of the slot.
     pub fn must_abandon_slot(&self) -> bool {
-        self.is_interrupted() && self.image.workers.iter().any(|worker| !worker.disks.is_empty())
+        self.is_interrupted()
+            && !self.checkpoint_timer.is_due_at_interrupt()
+            && self.image.workers.iter().any(|worker| !worker.disks.is_empty())
     }
 
     /// The run outlasts its `extra_slots` while the verdict on a recovery or a retrieval is open. A pilot has no verdicts.

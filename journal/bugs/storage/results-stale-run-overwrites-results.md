@@ -72,3 +72,6 @@ and so did `moved_directory::suspended_host_changes_no_file_of_the_directory_tha
 
 **Cost.** Two `stat` calls for each verification, up to six more system calls for each pinned write, and up to three more components in each path, which were not timed. A node's `stderr.log` names files
 through the working directory, and the agent makes those paths absolute in its own messages. A waiting host keeps the file system of its directory busy, so `umount` fails.
+
+**Sweeps and searches.** They wrote their manifests, tables, reports and new runs by path. They now hold an `OutputLock`, which the processes of one sweep share, and create,
+reduce and remove each run through it. The tests are `replaced_directory` of `slotsim-sweep` and `suspended_search_changes_no_file_of_the_next_one`.

@@ -45,20 +45,17 @@ pub fn write_report(directory: &Path, engine: &dyn EngineFiles) -> Result<PathBu
 }
 
 pub fn write_run_report(directory: &RunDirectory, engine: &dyn EngineFiles) -> Result<PathBuf> {
-    let html =
-        page::render_page(&page::encode_data(&run_data::RunData::read(directory, engine)?)?, ScriptLocation::Embedded);
-    directory.get_identity().write_pinned(|root| replace_file(&root.join(REPORT_FILE), html.as_bytes()))?;
-    Ok(directory.get_path().join(REPORT_FILE))
+    write_run_page(directory, engine, ScriptLocation::Embedded)
 }
 
 /// Writes the report of a run of a sweep, without the script that [`write_shared_script`] writes for all of them.
 pub fn write_sweep_run_report(directory: &RunDirectory, engine: &dyn EngineFiles) -> Result<PathBuf> {
-    write_page(directory.get_path(), &run_data::RunData::read(directory, engine)?, ScriptLocation::SweepDirectory)
+    write_run_page(directory, engine, ScriptLocation::SweepDirectory)
 }
 
 /// The caller holds [`SweepDirectory::lock_files`], and is the sweep's build, whose pages the script must match.
 pub fn write_shared_script(directory: &SweepDirectory) -> Result<()> {
-    Ok(replace_file(&directory.get_path().join(page::SHARED_SCRIPT_FILE), page::SCRIPT.as_bytes())?)
+    directory.replace_file(page::SHARED_SCRIPT_FILE, page::SCRIPT.as_bytes())
 }
 
 /// The caller holds [`SweepDirectory::lock_files`].
@@ -70,11 +67,17 @@ pub fn write_sweep_report(directory: &SweepDirectory, results: &SweepResults) ->
     };
     let metrics: Vec<_> = METRICS.iter().map(describe_metric).collect();
     let data = json!({ "kind": "sweep", "manifest": directory.get_manifest(), "metrics": metrics, "results": results });
-    write_page(directory.get_path(), &data, ScriptLocation::Embedded)
+    let html = page::render_page(&page::encode_data(&data)?, ScriptLocation::Embedded);
+    directory.replace_file(REPORT_FILE, html.as_bytes())?;
+    Ok(directory.get_path().join(REPORT_FILE))
 }
 
-fn write_page(directory: &Path, data: &impl serde::Serialize, script_location: ScriptLocation) -> Result<PathBuf> {
-    let path = directory.join(REPORT_FILE);
-    replace_file(&path, page::render_page(&page::encode_data(data)?, script_location).as_bytes())?;
-    Ok(path)
+fn write_run_page(
+    directory: &RunDirectory,
+    engine: &dyn EngineFiles,
+    script_location: ScriptLocation,
+) -> Result<PathBuf> {
+    let html = page::render_page(&page::encode_data(&run_data::RunData::read(directory, engine)?)?, script_location);
+    directory.get_identity().write_pinned(|root| replace_file(&root.join(REPORT_FILE), html.as_bytes()))?;
+    Ok(directory.get_path().join(REPORT_FILE))
 }

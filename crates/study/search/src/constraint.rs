@@ -81,10 +81,8 @@ impl FromStr for Constraint {
         let (operator, (name, value)) = (["<=", ">=", "<", ">"].into_iter())
             .find_map(|operator| Some((operator, text.split_once(operator)?)))
             .context("expected 'METRIC<VALUE' or 'METRIC>VALUE', in quotes, because the shell interprets < and >")?;
-        let (metric, value) = (Metric::find_by_name(name.trim())?, value.trim());
-        let number = value.strip_suffix(metric.unit.split(' ').next().unwrap_or_default()).unwrap_or(value);
-        let threshold = (number.trim().parse().ok().filter(|threshold: &f64| threshold.is_finite()))
-            .with_context(|| format!("`{value}` is not a number; the unit of {} is {}", metric.name, metric.unit))?;
+        let metric = Metric::find_by_name(name.trim())?;
+        let threshold = metric.parse_value(value)?;
         anyhow::ensure!(
             !metric.is_rate() || (threshold > 0.0 && threshold < 100.0),
             "no number of slots can confirm the threshold {threshold}%; expected a percentage above 0 and below 100"

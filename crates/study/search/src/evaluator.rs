@@ -1,24 +1,29 @@
 //! Runs trials on the virtual engine, and records each in `trials.csv`.
 
+use crate::directory::{SearchDirectory, TrialId, TrialResult};
 use crate::{Evaluator, Goal, Trials, space::Space, trial::Point};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use slotsim_results::{PromiseStatus, RunDirectory, SlotRow, Summary, escape_formula};
+use slotsim_results::{PromiseStatus, RunDirectory, RunState, SlotRow, Summary, escape_formula};
 use slotsim_scenario::Scenario;
-use slotsim_sweep::{Retention, Sample};
-use slotsim_virtual::{PilotCache, RunOptions};
+use slotsim_sweep::{LockedRun, Retention, RunEngine, Sample};
+use slotsim_types::Digest;
+use slotsim_virtual::{PilotCache, RunOptions, RunProgress};
 use std::{
     fs::File,
-    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
 };
 
 pub const TRIALS_FILE: &str = "trials.csv";
 
+/// A smaller run ends before its first checkpoint would be due, so it needs no directory.
+const MIN_RESUMABLE_NODE_SLOT_COUNT: u64 = 50_000;
+
+#[derive(Clone, Copy)]
 pub struct ExecutionOptions<'a> {
     /// Runs at a time. The result does not depend on it.
     pub thread_count: usize,
-    /// The files that each run leaves under `runs/`; `None` keeps the runs in memory.
+    /// The files that each run leaves under `runs/`; `None` keeps those of unfinished runs only.
     pub retention: Option<Retention>,
     pub interrupt: &'a AtomicBool,
     pub on_progress: &'a (dyn Fn(Progress) + Sync),
@@ -31,6 +36,8 @@ pub enum Progress {
         slot_count: u64,
     },
     SlotFinished,
+    /// An earlier command has simulated this many slots of the batch.
+    SlotsSkipped(u64),
 }
 
 /// A run that violated a promise.
@@ -41,13 +48,6 @@ pub struct Violation {
     pub promises: String,
 }
 
-struct TrialResult {
-    sample: Option<Sample>,
-    /// Joined by `+`.
-    violated_promises: String,
-    is_complete: bool,
-}
-
 pub struct EngineEvaluator<'a> {
     space: &'a Space,
     goal: Goal,
@@ -55,7 +55,7 @@ pub struct EngineEvaluator<'a> {
     pool: rayon::ThreadPool,
     pilot_cache: PilotCache,
     table: csv::Writer<File>,
-    runs_path: PathBuf,
+    directory: &'a SearchDirectory,
     pub run_count: usize,
     pub slot_count: u64,
     pub violations: Vec<Violation>,
@@ -67,11 +67,10 @@ impl<'a> EngineEvaluator<'a> {
     pub fn create(
         space: &'a Space,
         goal: Goal,
-        output_directory: &Path,
+        directory: &'a SearchDirectory,
         options: ExecutionOptions<'a>,
     ) -> Result<EngineEvaluator<'a>> {
-        let path = output_directory.join(TRIALS_FILE);
-        let mut table = csv::Writer::from_writer(File::create_new(&path).with_context(|| path.display().to_string())?);
+        let mut table = csv::Writer::from_writer(directory.create_file(TRIALS_FILE)?);
         space.dimensions.iter().try_for_each(|dimension| table.write_field(&*escape_formula(&dimension.key)))?;
         table.write_record(["phase", "slots", "seed", goal.get_metric().name, "violated_promises"])?;
         let pool = rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build()?;
@@ -82,7 +81,7 @@ impl<'a> EngineEvaluator<'a> {
             pool,
             pilot_cache: PilotCache::default(),
             table,
-            runs_path: output_directory.join("runs"),
+            directory,
             run_count: 0,
             slot_count: 0,
             violations: Vec::new(),
@@ -90,47 +89,86 @@ impl<'a> EngineEvaluator<'a> {
         })
     }
 
-    /// An interrupted run has no sample, and is an error unless it has violated a promise.
+    /// `number` counts the runs of the search from 1. The search depends only on the results, so a repeated one gives every
+    /// run the same number.
     fn run_trial(&self, point: &[usize], slot_count: u64, seed_offset: u64, number: usize) -> Result<TrialResult> {
         self.check_interrupt()?;
-        let (summary, rows) = self.execute_run(&self.space.create_scenario(point, slot_count, seed_offset)?, number)?;
-        let violated = summary.promises.iter().filter(|(_, result)| result.status == PromiseStatus::Violated);
-        let names: Vec<&str> = violated.map(|(name, _)| name).collect();
-        let sample = match self.check_interrupt() {
-            Ok(()) => self.goal.get_metric().sample_run(&summary, &rows),
-            Err(error) if names.is_empty() => return Err(error),
-            Err(_) => None,
-        };
-        Ok(TrialResult { sample, violated_promises: names.join("+"), is_complete: summary.complete })
+        self.directory.verify_identity()?;
+        let scenario = self.space.create_scenario(point, slot_count, seed_offset)?;
+        let id = (number, Digest::compute("slotsim/search-trial", &scenario.to_toml()));
+        if let Some(result) = self.directory.find_earlier_result(id) {
+            (self.options.on_progress)(Progress::SlotsSkipped(slot_count));
+            if self.options.retention != Some(Retention::All) && self.directory.has_run(number) {
+                self.apply_retention(self.directory.lock_run(number)?)?;
+            }
+            return Ok(result);
+        }
+        let (validators, builders) = (&scenario.get_settings().validators, &scenario.get_settings().builders);
+        let node_slot_count = slot_count * u64::from(validators.count + builders.count);
+        if self.options.retention.is_none() && node_slot_count < MIN_RESUMABLE_NODE_SLOT_COUNT {
+            let outcome = self.drive_virtual(|options| slotsim_virtual::run_in_memory(&scenario, options))?;
+            return self.record_trial(id, &outcome.summary, &outcome.rows, self.check_interrupt());
+        }
+        let run = self.directory.lock_run(number)?;
+        let (directory, summary) =
+            run.execute_run(&self.space.scenario_name, slotsim_virtual::ENGINE_NAME, &scenario, self)?;
+        let is_finished = directory.read_manifest()?.state == RunState::Complete;
+        let completion = if is_finished { Ok(()) } else { self.check_interrupt() };
+        let result = self.record_trial(id, &summary, &directory.read_rows()?, completion)?;
+        if is_finished {
+            self.apply_retention(run)?;
+        }
+        Ok(result)
     }
 
-    /// `number` counts the runs of the search from 1.
-    fn execute_run(&self, scenario: &Scenario, number: usize) -> Result<(Summary, Vec<SlotRow>)> {
-        let ExecutionOptions { interrupt, on_progress, retention, .. } = self.options;
-        let options = RunOptions {
+    /// `completion` is an error if the run was interrupted. It then has no sample, and fails unless it has violated a promise.
+    fn record_trial(
+        &self,
+        id: TrialId,
+        summary: &Summary,
+        rows: &[SlotRow],
+        completion: Result<()>,
+    ) -> Result<TrialResult> {
+        let violated = summary.promises.iter().filter(|(_, result)| result.status == PromiseStatus::Violated);
+        let violated_promises = Vec::from_iter(violated.map(|(name, _)| name)).join("+");
+        let mut result = TrialResult { sample: None, violated_promises, is_complete: summary.complete };
+        match completion {
+            Ok(()) => {
+                result.sample = self.goal.get_metric().sample_run(summary, rows);
+                self.directory.record_result(id, &result)?;
+            }
+            Err(error) if result.violated_promises.is_empty() => return Err(error),
+            Err(_) => {}
+        }
+        Ok(result)
+    }
+
+    fn apply_retention(&self, run: LockedRun) -> Result<()> {
+        match self.options.retention {
+            Some(retention) => run.reduce_run(retention),
+            None => run.remove_directory(),
+        }
+    }
+
+    fn drive_virtual<T>(&self, run: impl FnOnce(RunOptions) -> slotsim_virtual::Result<T>) -> Result<T> {
+        let (ExecutionOptions { interrupt, on_progress, .. }, mut is_first_slot) = (self.options, true);
+        let count_slot = &mut |progress: RunProgress| match std::mem::take(&mut is_first_slot) {
+            true => on_progress(Progress::SlotsSkipped(progress.slot.0)),
+            false => on_progress(Progress::SlotFinished),
+        };
+        Ok(run(RunOptions {
             thread_count: Some(1),
-            on_progress: Some(&mut |_| on_progress(Progress::SlotFinished)),
+            on_progress: Some(count_slot),
             interrupt: Some(interrupt),
             pilot_cache: Some(&self.pilot_cache),
             ..Default::default()
-        };
-        let Some(retention) = retention else {
-            let outcome = slotsim_virtual::run_in_memory(scenario, options)?;
-            return Ok((outcome.summary, outcome.rows));
-        };
-        let (path, name) = (self.runs_path.join(format!("trial-{number:05}")), &self.space.scenario_name);
-        let directory = RunDirectory::create(Some(&path), name, slotsim_virtual::ENGINE_NAME, &scenario.to_toml())?;
-        let (summary, rows) = (slotsim_virtual::run(scenario, &directory, options)?, directory.read_rows()?);
-        if self.check_interrupt().is_ok() {
-            retention.reduce_run(&directory)?;
-        }
-        Ok((summary, rows))
+        })?)
     }
 
     fn check_interrupt(&self) -> Result<()> {
         ensure!(
             !self.options.interrupt.load(Ordering::Relaxed),
-            "the search was interrupted; {TRIALS_FILE} has its finished runs"
+            "the search was interrupted; repeat the command to continue it"
         );
         Ok(())
     }
@@ -141,6 +179,16 @@ impl<'a> EngineEvaluator<'a> {
             point_count => format!("{point_count} combinations"),
         };
         format!("{}: {subject}, {} x {slot_count} slots", phase.get_name(), seed_offsets.end - seed_offsets.start)
+    }
+}
+
+impl RunEngine for EngineEvaluator<'_> {
+    fn start_run(&self, scenario: &Scenario, directory: &RunDirectory) -> Result<Summary> {
+        self.drive_virtual(|options| slotsim_virtual::start_study_run(scenario, directory, options))
+    }
+
+    fn resume_run(&self, _: &Scenario, directory: &RunDirectory) -> Result<Option<Summary>> {
+        self.drive_virtual(|options| slotsim_virtual::resume_study_run(directory, options))
     }
 }
 
@@ -193,6 +241,7 @@ impl Evaluator for EngineEvaluator<'_> {
             }
         }
         self.table.flush().context(TRIALS_FILE)?;
+        self.directory.remove_empty_runs_directory()?;
         self.check_interrupt()?;
         first_error.map_or(Ok(samples), Err)
     }

@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod constraint;
+mod directory;
 mod evaluator;
 mod extreme;
 mod goal;
@@ -18,6 +19,7 @@ mod text;
 mod trial;
 
 pub use constraint::{Constraint, Verdict};
+pub use directory::SearchDirectory;
 pub use evaluator::{ExecutionOptions, Progress};
 pub use extreme::{ExtremePlan, find_extreme};
 pub use goal::Goal;

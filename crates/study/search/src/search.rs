@@ -1,7 +1,7 @@
 //! One `slotsim search`: its validation, its files and its exit status.
 
 use crate::{
-    Constraint, Direction, ExecutionOptions, ExtremePlan, Goal, LimitPlan, Variable,
+    Constraint, Direction, ExecutionOptions, ExtremePlan, Goal, LimitPlan, SearchDirectory, Variable,
     evaluator::{EngineEvaluator, TRIALS_FILE},
     find_extreme, find_limit,
     limit::MAX_SEED_COUNT,
@@ -11,9 +11,10 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use slotsim_results::{SCENARIO_FILE, get_build_id, replace_file};
+use slotsim_results::{SCENARIO_FILE, get_build_id};
 use slotsim_scenario::Overrides;
-use slotsim_sweep::{Metric, list_fixed_assignments};
+use slotsim_sweep::{Metric, Retention, list_fixed_assignments};
+use slotsim_types::Digest;
 use std::path::Path;
 
 const RESULT_FILE: &str = "search.json";
@@ -63,11 +64,24 @@ impl Search {
         self.space.data_file_descriptions.iter()
     }
 
-    /// Writes the files into `output_directory`, which is empty, and returns the result as text and the exit status.
-    pub fn execute(&self, output_directory: &Path, options: ExecutionOptions) -> Result<(String, u8)> {
+    /// Opens `output`, which must be absent or empty, or hold this search with `retention`. The default depends only on the
+    /// search and the build, so that repeating a command continues it.
+    pub fn open_directory(&self, output: Option<&Path>, retention: Option<Retention>) -> Result<SearchDirectory> {
+        let goal = match self.goal {
+            Goal::Limit(constraint) => constraint.to_string(),
+            Goal::Extreme { metric, candidate_count } => format!("{} {candidate_count}", metric.name),
+        };
+        let options = format!("{:?}", (&self.space.dimensions, goal, self.direction, self.seed_count, retention));
+        let digest = Digest::compute("slotsim/search", &(get_build_id()?, self.space.scenario_digest, options));
+        let default_path = slotsim_sweep::create_default_path(&self.space.scenario_name, "search", digest);
+        SearchDirectory::open(output.unwrap_or(&default_path), digest)
+    }
+
+    /// Writes the files into `directory`, and returns the result as text and the exit status.
+    pub fn execute(&self, directory: &SearchDirectory, options: ExecutionOptions) -> Result<(String, u8)> {
         let metric = self.goal.get_metric();
-        let mut evaluator = EngineEvaluator::create(&self.space, self.goal, output_directory, options)?;
-        match self.write_answer(&mut evaluator, metric, output_directory) {
+        let mut evaluator = EngineEvaluator::create(&self.space, self.goal, directory, options)?;
+        match self.write_answer(&mut evaluator, metric, directory) {
             Err(error) if !evaluator.violations.is_empty() => {
                 let violations = text::format_violations(&self.space, &evaluator.violations);
                 Ok((format!("There is no answer: {error:#}.\n{violations}"), 1))
@@ -80,7 +94,7 @@ impl Search {
         &self,
         evaluator: &mut EngineEvaluator,
         metric: &'static Metric,
-        output_directory: &Path,
+        directory: &SearchDirectory,
     ) -> Result<(String, u8)> {
         let space = &self.space;
         let Answer { point, mut text, document } = match self.goal {
@@ -107,17 +121,16 @@ impl Search {
             "violating_run_count": evaluator.violations.len(),
             "result": document,
         });
-        replace_file(&output_directory.join(RESULT_FILE), &serde_json::to_vec_pretty(&document)?)?;
+        directory.replace_file(RESULT_FILE, &serde_json::to_vec_pretty(&document)?)?;
         text += &text::format_violations(space, &evaluator.violations);
         text += &text::format_incomplete_runs(space, &evaluator.incomplete_points, point.as_ref());
         text.extend(space.dropped_faults.iter().map(|fault| format!("\nNot injected: --slots dropped {fault}\n")));
         text += &format!("\nruns      {}, with {} slots in all\n", evaluator.run_count, evaluator.slot_count);
         text += &format!("speedup   {}\n", slotsim_sweep::describe_speedups([speedup]));
-        text += &format!("results   {}, {TRIALS_FILE}\n", output_directory.join(RESULT_FILE).display());
+        text += &format!("results   {}, {TRIALS_FILE}\n", directory.get_path().join(RESULT_FILE).display());
         if point.is_some() {
-            let path = output_directory.join(SCENARIO_FILE);
-            replace_file(&path, scenario.to_toml().as_bytes())?;
-            text += &format!("scenario  {}\n", path.display());
+            directory.replace_file(SCENARIO_FILE, scenario.to_toml().as_bytes())?;
+            text += &format!("scenario  {}\n", directory.get_path().join(SCENARIO_FILE).display());
         }
         let exit_status = match point {
             _ if !evaluator.violations.is_empty() => 1,

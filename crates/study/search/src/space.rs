@@ -4,8 +4,8 @@ use crate::Variable;
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_core::voting::list_rule_names;
 use slotsim_scenario::{FileCache, Overrides, Scenario, Settings};
-use slotsim_sweep::Dimension;
-use slotsim_types::MILLISECOND;
+use slotsim_sweep::{Dimension, KeyUsage};
+use slotsim_types::{Digest, MILLISECOND};
 use std::collections::BTreeSet;
 
 pub struct Space {
@@ -20,6 +20,8 @@ pub struct Space {
     pub dropped_faults: BTreeSet<String>,
     /// What was read from each data file at any value.
     pub data_file_descriptions: BTreeSet<String>,
+    /// A hash of the resolved scenario at each listed value, and at both ends of each range.
+    pub scenario_digest: Digest,
     /// `--slots`
     requested_slot_count: Option<u64>,
     files: FileCache,
@@ -38,12 +40,13 @@ impl Space {
             slot_count: settings.slots,
             dropped_faults: BTreeSet::new(),
             data_file_descriptions: BTreeSet::new(),
+            scenario_digest: Digest::default(),
             requested_slot_count: overrides.slots,
             files,
         };
         let variants: Vec<_> =
             [Vec::new()].into_iter().chain(variables.iter().flat_map(Variable::list_given_assignments)).collect();
-        for variable in variables {
+        for variable in variables.iter().cloned() {
             let is_range = matches!(variable, Variable::Range(_));
             let dimension = space.create_dimension(variable, settings, &variants)?;
             for key in dimension.list_assigned_keys() {
@@ -57,6 +60,8 @@ impl Space {
             for value in dimension.values.iter().step_by(if is_range { dimension.values.len() - 1 } else { 1 }) {
                 let varied = space.load_scenario(&value.assignments, 0)?;
                 varied.get_settings().require_speedup(first.get_settings())?;
+                space.scenario_digest =
+                    Digest::compute("slotsim/search-space", &(space.scenario_digest, varied.to_toml()));
                 space.dropped_faults.extend(varied.get_settings().dropped_faults.clone());
                 space
                     .data_file_descriptions
@@ -64,7 +69,40 @@ impl Space {
             }
             space.dimensions.push(dimension);
         }
+        space.dimensions.iter().try_for_each(|dimension| space.check_key_usage(dimension, &variables))?;
         Ok(space)
+    }
+
+    /// Tries the given values of `dimension` with each one of the other `variables`, and with their first and their last ones.
+    fn check_key_usage(&self, dimension: &Dimension, variables: &[Variable]) -> Result<()> {
+        let (mut own_values, mut contexts) = (Vec::new(), vec![Vec::new(); 2]);
+        for (variable, other) in variables.iter().zip(&self.dimensions) {
+            let last_index = other.values.len() - 1;
+            let indices =
+                (0..=last_index).step_by(if matches!(variable, Variable::Range(_)) { last_index.max(1) } else { 1 });
+            if std::ptr::eq(other, dimension) {
+                own_values.extend(indices);
+                continue;
+            }
+            contexts[0].extend_from_slice(&other.values[0].assignments);
+            contexts[1].extend_from_slice(&other.values[last_index].assignments);
+            contexts.extend(indices.map(|index| other.values[index].assignments.clone()));
+        }
+        let mut usage = KeyUsage::new(dimension);
+        for (context_id, context) in contexts.iter().enumerate() {
+            for &index in &own_values {
+                // The search skips an invalid combination.
+                if let Ok(scenario) =
+                    self.load_scenario(&[context, &dimension.values[index].assignments[..]].concat(), 0)
+                {
+                    usage.add_scenario(index, context_id, &scenario);
+                }
+            }
+            if usage.is_complete() {
+                break;
+            }
+        }
+        usage.check_keys()
     }
 
     /// A value of a range counts as valid if it is so after the assignments of any of `variants`.
@@ -160,7 +198,7 @@ mod tests {
             "protocol.custody_retention_slots=2000",
         ] {
             for (slots, expected) in [(None, 50_000), (Some(3000), 3000)] {
-                let space = create_space("standard", &[assignment], slots, &["protocol.sample_count=4,8"]).unwrap();
+                let space = create_space("standard", &[assignment], slots, &["protocol.relay_count=1,2"]).unwrap();
                 assert_eq!(space.slot_count, expected, "{assignment}");
             }
         }
@@ -195,6 +233,18 @@ mod tests {
         assert_eq!(space.create_scenario(&[1], 20, 0).unwrap().to_toml(), expected);
         fs::remove_file(&scenario_path).unwrap();
         assert_eq!(space.create_scenario(&[1], 20, 0).unwrap().to_toml(), expected);
+    }
+
+    #[test]
+    fn refuses_a_key_that_no_other_value_gives_an_effect() {
+        let error = create_space("quickstart", &[], None, &["protocol.sample_count=1..5", "prover.cost=1ms..2ms"])
+            .err()
+            .unwrap();
+        assert!(error.to_string().contains("it needs `protocol.availability` set to `sampling`"), "{error}");
+        for rules in ["committee,view-merge", "view-merge,committee,frozen-only"] {
+            let variables = ["protocol.committee_size=1..5", &format!("protocol.voting_rule={rules}")];
+            assert!(create_space("quickstart", &[], None, &variables).is_ok());
+        }
     }
 
     #[test]

@@ -51,7 +51,7 @@ pub fn list_fixed_assignments(assignments: &[String], dimensions: &[Dimension]) 
     assignments.iter().filter(is_fixed).cloned().collect()
 }
 
-fn parse_key(assignment: &str) -> &str {
+pub(crate) fn parse_key(assignment: &str) -> &str {
     assignment.split('=').next().unwrap_or_default().trim()
 }
 

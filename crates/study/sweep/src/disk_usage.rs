@@ -10,6 +10,9 @@ use std::path::Path;
 
 /// An upper estimate, measured as described in journal/decisions/report.md.
 const BYTES_PER_REPEATED_RECORD: u64 = 160;
+/// Upper estimates of a virtual run's two checkpoints, measured as described in journal/decisions/interrupted-studies.md.
+const CHECKPOINT_BYTES_PER_NODE: u64 = 5000;
+const CHECKPOINT_BYTES_PER_SLOT: u64 = 1000;
 /// The run's directory, its files and its lock.
 const FILES_PER_RUN: u64 = 12;
 
@@ -33,6 +36,13 @@ pub fn estimate_catch_up_bytes(grid: &Grid, run: Run) -> Result<u64> {
         .map(|timed| config.get_slot_at(timed.time).0)
         .sum();
     Ok(record_count.saturating_mul(BYTES_PER_REPEATED_RECORD))
+}
+
+/// Returns the size of the checkpoints that `run` has on the virtual engine until it is complete.
+pub fn estimate_checkpoint_bytes(grid: &Grid, run: Run) -> u64 {
+    let settings = grid.get_point_settings(run.point_index);
+    CHECKPOINT_BYTES_PER_NODE * u64::from(settings.validators.count + settings.builders.count)
+        + CHECKPOINT_BYTES_PER_SLOT * grid.get_slot_count(run)
 }
 
 /// Fails unless the file system of `path`, which need not exist, has room for `run_count` runs of `byte_count` bytes

@@ -1,6 +1,6 @@
 //! The points and runs of a sweep.
 
-use crate::{Dimension, columns::is_reserved_column, list_fixed_assignments};
+use crate::{Dimension, KeyUsage, columns::is_reserved_column, list_fixed_assignments};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::{FileCache, Overrides, Scenario, Settings};
@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 /// The version of `sweep.json` and of the tables.
-pub(crate) const FORMAT_VERSION: u32 = 6;
-const MAX_RUN_COUNT: u64 = 100_000;
+pub(crate) const FORMAT_VERSION: u32 = 7;
+pub const MAX_RUN_COUNT: u64 = 100_000;
 
 pub struct GridOptions<'a> {
     /// A TOML file or a built-in name.
@@ -50,6 +50,10 @@ pub struct Manifest {
     /// For each point, the seeds from which the faults of its first run select random nodes; empty before format version 6.
     #[serde(default)]
     pub selection_seeds: Vec<BTreeSet<u64>>,
+    /// The digest of every point that the directory has had, by the number in the names of its runs. It is empty in a [`Grid`],
+    /// and before format version 7, when that number was the point's index.
+    #[serde(default)]
+    pub directory_digests: Vec<Digest>,
 }
 
 /// A varied key and the labels of its values.
@@ -67,11 +71,6 @@ pub struct Run {
 }
 
 impl Run {
-    /// Returns the name of the run's directory.
-    pub fn get_name(&self) -> String {
-        format!("point-{:03}-seed-{}", self.point_index, self.seed)
-    }
-
     /// Returns the entry of [`Manifest::point_digests`] if `scenario_text` has this run's point and seed.
     pub(crate) fn compute_point_digest(&self, scenario_text: &str) -> Digest {
         let seed_line = format!("seed = {}", self.seed);
@@ -109,11 +108,6 @@ impl Manifest {
         seeds.flat_map(|seed| (0..self.get_point_count()).map(move |point_index| Run { point_index, seed })).collect()
     }
 
-    /// Returns the index of `run` in [`Manifest::list_runs`].
-    pub fn get_run_index(&self, run: Run) -> usize {
-        (run.seed - self.first_seed) as usize * self.get_point_count() + run.point_index
-    }
-
     /// Returns the index of the point's value on each axis. The last axis changes fastest.
     pub fn get_value_indices(&self, point_index: usize) -> Vec<usize> {
         let mut stride = self.get_point_count();
@@ -136,8 +130,11 @@ impl Manifest {
         self.axes.iter().zip(self.get_value_indices(point_index)).map(|(axis, index)| &*axis.labels[index]).collect()
     }
 
-    /// Returns text such as `a=1, b=2`.
+    /// Returns text such as `a=1, b=2`, or the scenario's name if no key is varied.
     pub fn describe_point(&self, point_index: usize) -> String {
+        if self.axes.is_empty() {
+            return self.scenario.clone();
+        }
         let pairs = self.axes.iter().zip(self.get_labels(point_index));
         pairs.map(|(axis, label)| format!("{}={label}", axis.key)).collect::<Vec<_>>().join(", ")
     }
@@ -173,9 +170,11 @@ impl Grid {
             point_digests: Vec::new(),
             independent_slots: Vec::new(),
             selection_seeds: Vec::new(),
+            directory_digests: Vec::new(),
         };
         manifest.check_size()?;
         let (mut point_settings, files) = (Vec::new(), FileCache::default());
+        let mut key_usages = Vec::from_iter(dimensions.iter().map(KeyUsage::new));
         for point_index in 0..manifest.get_point_count() {
             let mut overrides = overrides.clone();
             for (dimension, index) in dimensions.iter().zip(manifest.get_value_indices(point_index)) {
@@ -183,6 +182,10 @@ impl Grid {
             }
             let scenario = Scenario::load_with_cache(scenario, &overrides, voting_rules, &files)
                 .with_context(|| format!("in the runs with {}", manifest.describe_point(point_index)))?;
+            for (axis_index, value_index) in manifest.get_value_indices(point_index).into_iter().enumerate() {
+                let baseline_index = manifest.get_baseline_index(point_index, axis_index).unwrap_or(point_index);
+                key_usages[axis_index].add_scenario(value_index, baseline_index, &scenario);
+            }
             manifest.first_seed = scenario.get_settings().seed;
             manifest.scenario_digest =
                 Digest::compute("slotsim/sweep", &(manifest.scenario_digest, scenario.to_toml()));
@@ -193,6 +196,7 @@ impl Grid {
             manifest.selection_seeds.push(scenario.get_fault_schedule().iter_selection_seeds().collect());
             point_settings.push(settings);
         }
+        key_usages.iter().try_for_each(KeyUsage::check_keys)?;
         manifest.check_size()?;
         let mut grid = Grid { manifest, point_settings, voting_rules: voting_rules.into() };
         for point_index in 0..grid.point_settings.len() {
@@ -200,21 +204,34 @@ impl Grid {
             let digest = run.compute_point_digest(&grid.create_scenario(run)?.to_toml());
             grid.manifest.point_digests.push(digest);
         }
-        // The seed places nodes in regions and classes and draws selections, so it can make a scenario invalid.
-        for run in grid.manifest.list_runs().into_iter().filter(|run| run.seed != grid.manifest.first_seed) {
+        grid.check_seeds(1)?;
+        Ok(grid)
+    }
+
+    /// Validates every point with the added seeds. After an error the caller must set the previous count again.
+    pub fn set_seed_count(&mut self, seed_count: u64) -> Result<()> {
+        let previous_count = std::mem::replace(&mut self.manifest.seed_count, seed_count);
+        self.manifest.check_size().and_then(|()| self.check_seeds(previous_count))
+    }
+
+    /// The seed places nodes in regions and classes and draws selections, so it can make a scenario invalid.
+    fn check_seeds(&self, checked_count: u64) -> Result<()> {
+        for run in
+            self.manifest.list_runs().into_iter().filter(|run| run.seed >= self.manifest.first_seed + checked_count)
+        {
             let describe_run =
-                || format!("in the run with {}, seed {}", grid.manifest.describe_point(run.point_index), run.seed);
+                || format!("in the run with {}, seed {}", self.manifest.describe_point(run.point_index), run.seed);
             // A workload table is slow to parse, and its validity does not depend on the seed.
             let settings = Settings {
                 seed: run.seed,
                 workload: Default::default(),
-                ..grid.point_settings[run.point_index].clone()
+                ..self.point_settings[run.point_index].clone()
             };
-            if Scenario::from_settings(settings, voting_rules).is_err() {
-                grid.create_scenario(run).with_context(describe_run)?;
+            if Scenario::from_settings(settings, &self.voting_rules).is_err() {
+                self.create_scenario(run).with_context(describe_run)?;
             }
         }
-        Ok(grid)
+        Ok(())
     }
 
     pub(crate) fn get_point_settings(&self, point_index: usize) -> &Settings {
@@ -241,14 +258,20 @@ impl Grid {
         settings.slots + settings.extra_slots
     }
 
-    /// Returns a path that depends only on the grid and the build, so that repeating a command continues its sweep.
+    /// Returns a path that depends only on the points, the first seed and the build, so that a repeated command, also with
+    /// more seeds, continues its sweep.
     pub fn get_default_path(&self) -> PathBuf {
-        let stem = Path::new(&self.manifest.scenario).file_stem().unwrap_or_default().to_string_lossy();
-        let text = serde_json::to_string(&self.manifest).expect("a manifest has only string keys");
-        let digest = Digest::compute("slotsim/sweep-path", &text);
-        let suffix = u32::from_be_bytes([digest.0[0], digest.0[1], digest.0[2], digest.0[3]]);
-        Path::new("runs").join(format!("{stem}-sweep-{suffix:08x}"))
+        let manifest = Manifest { seed_count: 0, ..self.manifest.clone() };
+        let text = serde_json::to_string(&manifest).expect("a manifest has only string keys");
+        create_default_path(&manifest.scenario, "sweep", Digest::compute("slotsim/sweep-path", &text))
     }
+}
+
+/// Returns the path under `runs/` for the sweep or search with `digest`.
+pub fn create_default_path(scenario_name: &str, kind: &str, digest: Digest) -> PathBuf {
+    let stem = Path::new(scenario_name).file_stem().unwrap_or_default().to_string_lossy();
+    let suffix = u32::from_be_bytes([digest.0[0], digest.0[1], digest.0[2], digest.0[3]]);
+    Path::new("runs").join(format!("{stem}-{kind}-{suffix:08x}"))
 }
 
 fn list_fixed_settings(overrides: &Overrides, dimensions: &[Dimension]) -> Vec<String> {

@@ -139,6 +139,14 @@ impl Metric {
         })
     }
 
+    /// Parses a finite number, which may end with the first word of the metric's unit.
+    pub fn parse_value(&self, text: &str) -> Result<f64> {
+        let text = text.trim();
+        let number = text.strip_suffix(self.unit.split(' ').next().unwrap_or_default()).unwrap_or(text);
+        (number.trim().parse().ok().filter(|value: &f64| value.is_finite()))
+            .with_context(|| format!("`{text}` is not a number; the unit of {} is {}", self.name, self.unit))
+    }
+
     /// Returns whether this is a percentage of slots, or of the validators in them.
     pub fn is_rate(&self) -> bool {
         matches!(self.source, Source::Rows(_) | Source::Slots(_) | Source::Validators(_))

@@ -3,8 +3,7 @@
 use crate::{METRICS, metrics::Measurement};
 use anyhow::{Context, Result, ensure};
 use slotsim_results::{
-    Error, LOCK_FILE, MANIFEST_FILE, METRICS_FILE, RunDirectory, SCENARIO_FILE, SUMMARY_FILE, Summary, lock_directory,
-    replace_file,
+    LOCK_FILE, MANIFEST_FILE, METRICS_FILE, RunDirectory, SCENARIO_FILE, SUMMARY_FILE, Summary, replace_file,
 };
 use slotsim_scenario::Scenario;
 use std::{collections::BTreeMap, fs, str::FromStr};
@@ -40,40 +39,23 @@ impl Retention {
     pub fn keeps_files(self, summary: &Summary) -> bool {
         self == Retention::All || summary.get_exit_status() == EXIT_VIOLATED
     }
+}
 
-    /// Reduces the finished run in `directory` unless it keeps its files or another process uses it. A repetition
-    /// completes an interrupted call.
-    pub fn reduce_run(self, directory: &RunDirectory) -> Result<()> {
-        if self == Retention::All {
-            return Ok(());
-        }
-        let summary = directory.read_summary()?;
-        if self.keeps_files(&summary) {
-            return Ok(());
-        }
-        let path = directory.get_path();
-        let _lock = match lock_directory(path) {
-            Err(Error::InUse(_)) => return Ok(()),
-            result => result?,
-        };
-        if !directory.is_reduced() {
-            let measurements = METRICS.iter().zip(measure_rows(directory, &summary)?);
-            let measurements: BTreeMap<_, _> = measurements.map(|(metric, value)| (metric.name, value)).collect();
-            replace_file(&path.join(METRICS_FILE), &serde_json::to_vec(&measurements)?)?;
-        }
-        let remove_files = || -> std::io::Result<()> {
-            for entry in fs::read_dir(path)? {
-                let entry = entry?;
-                if entry.file_type()?.is_dir() {
-                    fs::remove_dir_all(entry.path())?;
-                } else if !KEPT_FILES.iter().any(|&name| entry.file_name() == name) {
-                    fs::remove_file(entry.path())?;
-                }
-            }
-            Ok(())
-        };
-        remove_files().with_context(|| format!("cannot remove the files of {}", path.display()))
+/// Stores the measurements of the finished run in `directory`, and returns the names of the files that it still needs.
+pub(crate) fn reduce_files(directory: &RunDirectory, summary: &Summary) -> Result<&'static [&'static str]> {
+    if !directory.is_reduced() {
+        let measurements = METRICS.iter().zip(measure_rows(directory, summary)?);
+        let measurements: BTreeMap<_, _> = measurements.map(|(metric, value)| (metric.name, value)).collect();
+        let bytes = serde_json::to_vec(&measurements)?;
+        directory.get_identity().write_pinned(|root| replace_file(&root.join(METRICS_FILE), &bytes))?;
     }
+    Ok(&KEPT_FILES)
+}
+
+/// Returns whether [`reduce_files`] has run in `directory`, and every other file is removed.
+pub(crate) fn has_only_kept_files(directory: &RunDirectory) -> bool {
+    directory.is_reduced()
+        && fs::read_dir(directory.get_path()).is_ok_and(|entries| entries.count() <= KEPT_FILES.len())
 }
 
 /// Returns the bytes of a reduced run of `scenario`.

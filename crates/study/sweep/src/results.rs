@@ -149,12 +149,12 @@ impl SweepResults {
             // By point, and empty for an unfinished run. Only one seed's events are in memory at a time.
             let mut seed_measurements: Vec<Vec<Option<Measurement>>> = Vec::new();
             for &run in seed_runs {
-                let Some(directory) = directory.open_finished_run(run)? else {
+                let Some(run_directory) = directory.open_finished_run(run)? else {
                     unfinished_run_count += 1;
                     seed_measurements.push(Vec::new());
                     continue;
                 };
-                let (result, measurements) = RunResult::read(run, &directory)?;
+                let (result, measurements) = RunResult::read(run, directory.get_run_name(run), &run_directory)?;
                 let (earlier_points, later_points) = points.split_at_mut(run.point_index);
                 let (runs, comparisons) = &mut later_points[0];
                 for comparison in comparisons.iter_mut().flatten() {
@@ -218,12 +218,12 @@ impl RunResult {
         }
     }
 
-    fn read(run: Run, directory: &RunDirectory) -> Result<(RunResult, Vec<Option<Measurement>>)> {
+    fn read(run: Run, name: String, directory: &RunDirectory) -> Result<(RunResult, Vec<Option<Measurement>>)> {
         let summary = directory.read_summary()?;
         let measurements = read_measurements(directory, &summary)?;
         let samples: Vec<_> = measurements.iter().map(|measurement| Some(measurement.as_ref()?.sample)).collect();
         let result = RunResult {
-            name: run.get_name(),
+            name,
             seed: run.seed,
             exit_status: summary.get_exit_status(),
             is_complete: summary.complete,

@@ -3,7 +3,7 @@
 use crate::columns::{Column, MEAN_COLUMNS, QUANTITY_SUFFIXES, UNIT_COLUMN, list_difference_columns, list_run_columns};
 use crate::directory::RUNS_DIRECTORY;
 use crate::{Axis, AxisType, Estimate, METRICS, PointResult, SweepDirectory, SweepResults, Unit};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use slotsim_results::{ColumnType, convert_csv_to_parquet, escape_formula, replace_file};
 use std::{borrow::Cow, fs, path::Path};
 
@@ -79,14 +79,13 @@ fn write_selected_tables(
         ("means", [&MEAN_COLUMNS[..], &[UNIT_COLUMN]].concat(), mean_rows),
         ("differences", list_difference_columns(), difference_rows),
     ] {
-        let stem = directory.get_path().join(name);
-        if !is_selected(&stem) {
+        if !is_selected(&directory.get_path().join(name)) {
             continue;
         }
-        write_parquet(&stem, &axes, &columns, &rows)?;
+        directory.write_files(&format!("{name}.parquet"), |path| write_parquet(path, &axes, &columns, &rows))?;
         let header = axes.iter().map(|(axis, _)| &*axis.key).chain(columns.iter().map(|column| column.0));
         let records = rows.into_iter().map(|(point, cells)| Ok([point.labels.clone(), cells].concat()));
-        replace_file(&stem.with_extension("csv"), &encode_csv(header, records, escape_formula)?)?;
+        directory.replace_file(&format!("{name}.csv"), &encode_csv(header, records, escape_formula)?)?;
     }
     Ok(())
 }
@@ -112,9 +111,8 @@ fn encode_csv<'a>(
     Ok(writer.into_inner()?)
 }
 
-/// Writes `stem` with the extension `parquet`. A varied key that is a quantity is a number, and the last columns have
-/// its label and its unit.
-fn write_parquet(stem: &Path, axes: &[(&Axis, AxisType)], value_columns: &[Column], rows: &[Row]) -> Result<()> {
+/// A varied key that is a quantity is a number, and the last columns have its label and its unit.
+fn write_parquet(path: &Path, axes: &[(&Axis, AxisType)], value_columns: &[Column], rows: &[Row]) -> Result<()> {
     let has_unit = |&index: &usize| axes[index].1.unit.is_some_and(|unit| unit != Unit::Dimensionless);
     let unit_indices: Vec<usize> = (0..axes.len()).filter(has_unit).collect();
     let list_names = |&index: &usize| QUANTITY_SUFFIXES.map(|suffix| format!("{}{suffix}", axes[index].0.key));
@@ -134,11 +132,9 @@ fn write_parquet(stem: &Path, axes: &[(&Axis, AxisType)], value_columns: &[Colum
         }
         Ok(record)
     };
-    let [source_path, temporary_path, parquet_path] =
-        ["source.tmp", "parquet.tmp", "parquet"].map(|extension| stem.with_extension(extension));
+    let [source_path, temporary_path] = ["source.tmp", "parquet.tmp"].map(|extension| path.with_extension(extension));
     let header = columns.iter().map(|column| column.0);
     replace_file(&source_path, &encode_csv(header, rows.iter().map(create_record), |cell| cell.into())?)?;
     convert_csv_to_parquet(&source_path, &temporary_path, &columns)?;
-    let result = fs::rename(&temporary_path, &parquet_path).and_then(|()| fs::remove_file(&source_path));
-    result.with_context(|| format!("cannot write {}", parquet_path.display()))
+    Ok(fs::rename(&temporary_path, path).and_then(|()| fs::remove_file(&source_path))?)
 }

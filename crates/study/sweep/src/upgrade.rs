@@ -1,23 +1,10 @@
 //! Continues a sweep that another build left unfinished. Runs of two builds are never mixed, so all of them run again.
 
-use crate::directory::{MANIFEST_FILE, RUNS_DIRECTORY, describe_difference};
+use crate::directory::{MANIFEST_FILE, RUNS_DIRECTORY, TABLE_FILES};
 use crate::{Manifest, SweepDirectory};
-use anyhow::{Context, Result, ensure};
-use slotsim_results::replace_file;
+use anyhow::{Result, ensure};
 use std::fs;
 use std::path::{Path, PathBuf};
-
-const RESULT_NAMES: [&str; 9] = [
-    RUNS_DIRECTORY,
-    "runs.csv",
-    "runs.parquet",
-    "means.csv",
-    "means.parquet",
-    "differences.csv",
-    "differences.parquet",
-    "report.html",
-    "report.js",
-];
 
 /// If `path` holds an unfinished sweep of another build with the options of `manifest`, moves that sweep into a
 /// subdirectory, whose path it returns.
@@ -40,12 +27,12 @@ pub fn archive_earlier_sweep(path: &Path, manifest: &Manifest) -> Result<Option<
         );
     }
     // The manifest is written last, so an archive without one is that of an interrupted call.
-    let mut archive_paths = (1..).map(|number| path.join(format!("earlier-results-{number}")));
-    let archive_path = archive_paths.find(|path| !path.join(MANIFEST_FILE).exists()).expect("the range has no end");
-    move_results(path, &archive_path).with_context(|| format!("cannot move results to {}", archive_path.display()))?;
-    replace_file(&archive_path.join(MANIFEST_FILE), &fs::read(path.join(MANIFEST_FILE))?)?;
-    replace_file(&path.join(MANIFEST_FILE), &serde_json::to_vec_pretty(manifest)?)?;
-    Ok(Some(archive_path))
+    let mut names = (1..).map(|number| format!("earlier-results-{number}"));
+    let name = names.find(|name| !path.join(name).join(MANIFEST_FILE).exists()).expect("the range has no end");
+    directory.write_files(&name, move_results)?;
+    directory.replace_file(&format!("{name}/{MANIFEST_FILE}"), &fs::read(path.join(MANIFEST_FILE))?)?;
+    directory.replace_file(MANIFEST_FILE, &serde_json::to_vec_pretty(manifest)?)?;
+    Ok(Some(path.join(name)))
 }
 
 fn open_earlier_sweep(path: &Path, manifest: &Manifest) -> Result<Option<SweepDirectory>> {
@@ -57,20 +44,20 @@ fn open_earlier_sweep(path: &Path, manifest: &Manifest) -> Result<Option<SweepDi
             true => stored.scenario_digest == manifest.scenario_digest,
             false => Path::new(&stored.scenario).file_name() == Path::new(&manifest.scenario).file_name(),
         };
-        let Manifest { program_version, build_id, scenario_digest, .. } = manifest.clone();
-        let upgraded = Manifest { program_version, build_id, scenario_digest, ..stored.clone() };
         has_same_scenario
-            && stored.build_id != build_id
+            && stored.build_id != manifest.build_id
             && (stored.format_version < 3 || stored.fixed_settings == manifest.fixed_settings)
-            && describe_difference(&upgraded, manifest).is_none()
+            && (&stored.axes, stored.first_seed, &stored.engine)
+                == (&manifest.axes, manifest.first_seed, &manifest.engine)
     }))
 }
 
-fn move_results(path: &Path, archive_path: &Path) -> std::io::Result<()> {
+fn move_results(archive_path: &Path) -> std::io::Result<()> {
+    let path = archive_path.parent().expect("the archive is a subdirectory");
     fs::create_dir_all(archive_path)?;
     for entry in fs::read_dir(path)? {
         let entry = entry?;
-        if RESULT_NAMES.iter().any(|&name| entry.file_name() == name) {
+        if TABLE_FILES.iter().chain(&[RUNS_DIRECTORY, "report.js"]).any(|&name| entry.file_name() == name) {
             fs::rename(entry.path(), archive_path.join(entry.file_name()))?;
         }
     }

@@ -17,7 +17,8 @@ fn execute_search(constraint: &str) -> u8 {
     });
     let options =
         ExecutionOptions { thread_count: 2, retention: None, interrupt: &AtomicBool::new(false), on_progress: &|_| {} };
-    search.unwrap().execute(tempfile::tempdir().unwrap().path(), options).unwrap().1
+    let (search, output) = (search.unwrap(), tempfile::tempdir().unwrap());
+    search.execute(&search.open_directory(Some(output.path()), None).unwrap(), options).unwrap().1
 }
 
 #[test]

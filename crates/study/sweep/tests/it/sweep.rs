@@ -4,7 +4,10 @@ use anyhow::{Result, ensure};
 use parquet::file::reader::SerializedFileReader;
 use slotsim_results::{RunDirectory, Summary};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_sweep::{Grid, GridOptions, Metric, Run, Runner, SweepDirectory, SweepResults, execute_runs, write_tables};
+use slotsim_sweep::{
+    Grid, GridOptions, Metric, Run, RunEngine, Runner, SweepDirectory, SweepResults, execute_runs, write_tables,
+};
+use slotsim_types::Event;
 use std::{
     collections::BTreeMap,
     fs,
@@ -15,13 +18,13 @@ use std::{
     },
 };
 
-const COSTS: &str = "prover.cost=100ms,2s";
+pub(crate) const COSTS: &str = "prover.cost=100ms,2s";
 
-fn create_grid(dimensions: &[&str], assignments: &[&str], seed_count: u64) -> Result<Grid> {
+pub(crate) fn create_grid(dimensions: &[&str], assignments: &[&str], seed_count: u64) -> Result<Grid> {
     Grid::new(create_grid_options(dimensions, assignments, seed_count))
 }
 
-fn create_grid_options(dimensions: &[&str], assignments: &[&str], seed_count: u64) -> GridOptions<'static> {
+pub(crate) fn create_grid_options(dimensions: &[&str], assignments: &[&str], seed_count: u64) -> GridOptions<'static> {
     let assignments = ["validators.count=7", "faults=[]"].iter().chain(assignments).map(|text| text.to_string());
     GridOptions {
         scenario: "quickstart",
@@ -29,50 +32,62 @@ fn create_grid_options(dimensions: &[&str], assignments: &[&str], seed_count: u6
         overrides: Overrides { assignments: assignments.collect(), slots: Some(10), seed: Some(5) },
         dimensions: dimensions.iter().map(|text| text.parse().unwrap()).collect(),
         seed_count,
-        voting_rules: &["view-merge", "view-merge-unsigned"],
+        voting_rules: &["view-merge", "view-merge-unsigned", "frozen-only", "committee"],
     }
 }
 
 #[derive(Default)]
-struct VirtualRunner {
+pub(crate) struct VirtualRunner {
     failing_seed: Option<u64>,
     interrupted_seed: Option<u64>,
-    /// The name of each run that was executed or failed.
-    attempted_runs: Mutex<Vec<String>>,
+    /// Each run that was executed or failed.
+    attempted_runs: Mutex<Vec<Run>>,
+    /// The slots that resumed runs have simulated.
+    resumed_slots: Mutex<Vec<u64>>,
 }
 
-impl Runner for VirtualRunner {
-    fn execute_run(&self, scenario: &Scenario, directory: &RunDirectory) -> Result<Summary> {
+impl RunEngine for VirtualRunner {
+    fn start_run(&self, scenario: &Scenario, directory: &RunDirectory) -> Result<Summary> {
         let seed = Some(scenario.get_settings().seed);
         ensure!(seed != self.failing_seed, "injected failure");
         let interrupt = AtomicBool::new(seed == self.interrupted_seed);
         let options = slotsim_virtual::RunOptions { interrupt: Some(&interrupt), ..Default::default() };
-        Ok(slotsim_virtual::run(scenario, directory, options)?)
+        Ok(slotsim_virtual::start_study_run(scenario, directory, options)?)
     }
 
-    fn handle_result(&self, run: Run, result: Result<Option<Summary>>) {
-        if !matches!(result, Ok(None)) {
-            self.attempted_runs.lock().unwrap().push(run.get_name());
+    fn resume_run(&self, _: &Scenario, directory: &RunDirectory) -> Result<Option<Summary>> {
+        let on_progress =
+            &mut |progress: slotsim_virtual::RunProgress| self.resumed_slots.lock().unwrap().push(progress.slot.0);
+        let options = slotsim_virtual::RunOptions { on_progress: Some(on_progress), ..Default::default() };
+        Ok(slotsim_virtual::resume_study_run(directory, options)?)
+    }
+}
+
+impl Runner for VirtualRunner {
+    fn handle_result(&self, run: Run, result: Result<Summary>) {
+        if !result.is_err_and(|error| matches!(error.downcast_ref(), Some(slotsim_results::Error::InUse(_)))) {
+            self.attempted_runs.lock().unwrap().push(run);
         }
     }
 }
 
-fn open_or_create(path: &Path, grid: &Grid) -> Result<SweepDirectory> {
-    let directory = SweepDirectory::prepare(path, grid.get_manifest())?;
-    directory.create_files()?;
+pub(crate) fn open_or_create(path: &Path, grid: &Grid) -> Result<SweepDirectory> {
+    let mut directory = SweepDirectory::prepare(path, grid.get_manifest())?;
+    directory.store_manifest()?;
     Ok(directory)
 }
 
 /// Executes every run of `grid` in `path`, and returns the sorted names of those that were attempted.
-fn execute_sweep(grid: &Grid, path: &Path, runner: VirtualRunner) -> Vec<String> {
+pub(crate) fn execute_sweep(grid: &Grid, path: &Path, runner: VirtualRunner) -> Vec<String> {
     let directory = open_or_create(path, grid).unwrap();
     execute_runs(grid, &directory, &grid.get_manifest().list_runs(), 2, &AtomicBool::new(false), &runner);
-    let mut names = runner.attempted_runs.into_inner().unwrap();
+    let mut names =
+        Vec::from_iter(runner.attempted_runs.into_inner().unwrap().into_iter().map(|run| directory.get_run_name(run)));
     names.sort();
     names
 }
 
-fn write_and_read_table(path: &Path, name: &str) -> Vec<BTreeMap<String, String>> {
+pub(crate) fn write_and_read_table(path: &Path, name: &str) -> Vec<BTreeMap<String, String>> {
     let directory = SweepDirectory::open(path).unwrap();
     write_tables(&directory, &SweepResults::read(&directory).unwrap()).unwrap();
     csv::Reader::from_path(path.join(name)).unwrap().deserialize().map(Result::unwrap).collect()
@@ -129,6 +144,51 @@ fn repeats_only_failed_and_interrupted_runs() {
 }
 
 #[test]
+fn interrupted_run_continues_from_its_checkpoint_unless_it_has_another_scenario() {
+    let (fresh_output, grid) = (tempfile::tempdir().unwrap(), create_grid(&[], &[], 1).unwrap());
+    execute_sweep(&grid, fresh_output.path(), VirtualRunner::default());
+    let expected_digest = write_and_read_table(fresh_output.path(), "runs.csv")[0]["digest"].clone();
+    for (stored_seed, expected_first_slot) in [(5, Some(6)), (6, None)] {
+        let (output, runs) = (tempfile::tempdir().unwrap(), grid.get_manifest().list_runs());
+        let sweep = open_or_create(output.path(), &grid).unwrap();
+        let (path, scenario) =
+            (sweep.get_run_path(runs[0]), grid.create_scenario(Run { seed: stored_seed, ..runs[0] }).unwrap());
+        let directory = RunDirectory::create(Some(&path), "quickstart", "virtual", &scenario.to_toml()).unwrap();
+        let interrupt = AtomicBool::new(false);
+        let options = slotsim_virtual::RunOptions {
+            on_progress: Some(&mut |progress| interrupt.store(progress.slot.0 >= 8, Ordering::Relaxed)),
+            interrupt: Some(&interrupt),
+            checkpoints: slotsim_virtual::CheckpointSchedule::Slots(vec![slotsim_types::Slot(6)]),
+            ..Default::default()
+        };
+        assert!(!slotsim_virtual::run(&scenario, &directory, options).unwrap().complete);
+        let runner = VirtualRunner::default();
+        execute_runs(&grid, &sweep, &runs, 1, &AtomicBool::new(false), &runner);
+        assert_eq!(runner.resumed_slots.into_inner().unwrap().first().copied(), expected_first_slot);
+        assert_eq!(write_and_read_table(output.path(), "runs.csv")[0]["digest"], expected_digest);
+        assert!(!path.join("checkpoints").exists());
+    }
+}
+
+#[test]
+fn run_that_is_interrupted_within_a_slot_loses_no_slot() {
+    let (output, grid) = (tempfile::tempdir().unwrap(), create_grid(&[], &[], 1).unwrap());
+    let scenario = grid.create_scenario(grid.get_manifest().list_runs()[0]).unwrap();
+    let directory = RunDirectory::create(Some(output.path()), "quickstart", "virtual", &scenario.to_toml()).unwrap();
+    let interrupt = AtomicBool::new(false);
+    let observer = &mut |_, _, event: &Event| {
+        interrupt.fetch_or(matches!(event, Event::ViewFrozen(view) if view.block.slot.0 == 4), Ordering::Relaxed);
+    };
+    let options =
+        slotsim_virtual::RunOptions { observer: Some(observer), interrupt: Some(&interrupt), ..Default::default() };
+    assert!(!slotsim_virtual::start_study_run(&scenario, &directory, options).unwrap().complete);
+    let runner = VirtualRunner::default();
+    let summary = runner.resume_run(&scenario, &directory).unwrap().unwrap();
+    assert_eq!(runner.resumed_slots.into_inner().unwrap()[0], 5);
+    assert_eq!(summary.digest, slotsim_virtual::run_in_memory(&scenario, Default::default()).unwrap().summary.digest);
+}
+
+#[test]
 fn simultaneous_sweeps_execute_each_run_once() {
     let (output, grid) = (tempfile::tempdir().unwrap(), create_grid(&[COSTS], &[], 6).unwrap());
     let path = output.path().join("new");
@@ -151,9 +211,12 @@ fn refuses_a_different_grid_and_a_foreign_directory() {
     assert_eq!(fs::read_dir(output.path()).unwrap().count(), 1);
     fs::remove_file(output.path().join("notes.txt")).unwrap();
     open_directory(create_grid(&[COSTS], &[], 2)).unwrap();
+    let mut later_seeds = create_grid_options(&[COSTS], &[], 2);
+    later_seeds.overrides.seed = Some(7);
     for (grid, expected) in [
-        (create_grid(&["prover.cost=100ms,3s"], &[], 2), "--vary was `prover.cost=100ms,2s`"),
-        (create_grid(&[COSTS], &[], 3), "--seeds was `2`, and is now `3`"),
+        (create_grid(&["prover.cost=200ms,3s"], &[], 2), "--vary was `prover.cost=100ms,2s`"),
+        (create_grid(&[], &["prover.cost=100ms"], 2), "omits a key"),
+        (Grid::new(later_seeds), "--seed was `5`, and is now `7`"),
         (create_grid(&[COSTS], &["builders.count=3"], 2), "the scenario"),
     ] {
         let message = open_directory(grid).err().unwrap().to_string();
@@ -531,8 +594,8 @@ fn grid_whose_later_seed_is_invalid_is_refused() {
 /// Reports this many further runs as disturbed.
 struct DisturbedRunner(Mutex<u32>);
 
-impl Runner for DisturbedRunner {
-    fn execute_run(&self, scenario: &Scenario, directory: &RunDirectory) -> Result<Summary> {
+impl RunEngine for DisturbedRunner {
+    fn start_run(&self, scenario: &Scenario, directory: &RunDirectory) -> Result<Summary> {
         let (mut summary, mut count) =
             (slotsim_virtual::run(scenario, directory, Default::default())?, self.0.lock().unwrap());
         (summary.disturbed_from_slot, *count) = ((*count > 0).then_some(3), count.saturating_sub(1));
@@ -540,7 +603,13 @@ impl Runner for DisturbedRunner {
         Ok(summary)
     }
 
-    fn handle_result(&self, _: Run, result: Result<Option<Summary>>) {
+    fn resume_run(&self, _: &Scenario, _: &RunDirectory) -> Result<Option<Summary>> {
+        unreachable!("every run is complete")
+    }
+}
+
+impl Runner for DisturbedRunner {
+    fn handle_result(&self, _: Run, result: Result<Summary>) {
         result.unwrap();
     }
 }
