@@ -1,83 +1,14 @@
-// A filter says which column it used, and a page names the settings that decided its results.
+// A page names the settings that decided its results.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { downloadFile, getReportUrl, inspectPage, runSlotsim, writeScenario } from "./support.mjs";
-
-/** Returns the report of four runs, of which the two under `view-merge-unsigned` violate validity. */
-function prepareRuleSweep() {
-  writeScenario("rules.toml", "slots = 40", 'faults = [{ kind = "split-view", recipients = 0, slots = "4" }]');
-  runSlotsim(1, "sweep rules.toml --vary protocol.voting_rule=view-merge,view-merge-unsigned --seeds 2 --output rules");
-  return getReportUrl("rules");
-}
-
-async function assertFilter(page, tableId, filter, expectedCount, expectedNote) {
-  const table = page.locator(`#${tableId}`);
-  await table.getByRole("searchbox").fill(filter);
-  assert.equal(await table.locator("tbody tr").count(), expectedCount, filter);
-  assert.match(await table.innerText(), expectedNote, filter);
-}
 
 async function assertSlotExplanation(output, slot, expected) {
   await inspectPage(`${getReportUrl(output)}#slot=${slot}`, async (page) =>
     assert.match(await page.innerText("main"), expected),
   );
 }
-
-test("a filter refuses an ambiguous name, and names the column that it compares", async () => {
-  await inspectPage(prepareRuleSweep(), async (page) => {
-    await assertFilter(
-      page,
-      "runs",
-      "proof>200",
-      0,
-      /invalid: "proof" is ambiguous: it matches .*Late proofs accepted/,
-    );
-    await assertFilter(page, "runs", "slot>2", 0, /invalid: "slot" is ambiguous/);
-    await assertFilter(page, "runs", "late proofs>0", 2, /"late proofs" is the column "Late proofs accepted/);
-    await assertFilter(page, "runs", "lost>0", 0, /"lost" is the column "Lost slots/);
-  });
-});
-
-test("a filter accepts names with spaces, and the status of a run", async () => {
-  await inspectPage(prepareRuleSweep(), async (page) => {
-    for (const [filter, expectedCount] of [
-      ["voting rule=view-merge", 2],
-      ["exit status=1", 2],
-      ["violated", 2],
-      ["promises=violated", 2],
-      ["holds exit status = 0 seed=1", 1],
-      ["view-merge seed=1", 1],
-    ]) {
-      await assertFilter(page, "runs", filter, expectedCount, /matches \d of 4 rows/);
-    }
-  });
-});
-
-test("a filter compares text with a value that no row has", async () => {
-  await inspectPage(prepareRuleSweep(), async (page) => {
-    await assertFilter(page, "violations", "rule!=view-merge", 2, /in which no row has "view-merge"/);
-    await assertFilter(page, "differences-0", "rule!=view-merge", 1, /matches 1 of 1 row/);
-    await assertFilter(page, "runs", "agreement=violated", 0, /matches 0 of 4 rows/);
-    await assertFilter(page, "runs", "seed=first", 0, /The filter is invalid/);
-  });
-});
-
-test("a filter that was cleared after Back stays cleared after a reload", async () => {
-  await inspectPage(
-    prepareRuleSweep(),
-    async (page) => {
-      await assertFilter(page, "runs", "seed=2", 2, /matches 2 of 4 rows/);
-      await page.locator("#runs a").first().click();
-      await page.waitForSelector("#timeline");
-      await page.goBack();
-      await page.locator("#runs").getByRole("searchbox").fill("");
-      await page.reload();
-      assert.equal(await page.locator("#runs").getByRole("searchbox").inputValue(), "");
-    },
-    /\/rules\//,
-  );
-});
 
 test("the caption of the runs says that their links open summaries", async () => {
   writeScenario("plain.toml", "slots = 5");

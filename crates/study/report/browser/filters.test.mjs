@@ -1,10 +1,20 @@
-// A filter finds every row that the CSV file has, and the page keeps it.
+// The filters of a table select exactly the rows that their controls show, and the page keeps them.
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { runInNewContext } from "node:vm";
-import { getReportUrl, inspectPage, runSlotsim, writeScenario } from "./support.mjs";
+import {
+  clearFilters,
+  countRows,
+  downloadLines,
+  getReportUrl,
+  inspectPage,
+  runSlotsim,
+  selectValues,
+  setLimit,
+  writeScenario,
+} from "./support.mjs";
 
 function prepareViolatingSweep() {
   writeScenario(
@@ -16,52 +26,118 @@ function prepareViolatingSweep() {
   return getReportUrl("rules");
 }
 
-async function countMatches(table, filter) {
-  await table.getByRole("searchbox").fill(filter);
-  return table.locator("tbody tr").count();
-}
+const readCells = (table, index) => table.locator(`tbody td:nth-child(${index})`).allInnerTexts();
 
-test("a filter accepts titles, columns of the CSV file and inequality, and names an unknown column", async () => {
+test("unchecking a value hides exactly the rows that have it", async () => {
   await inspectPage(prepareViolatingSweep(), async (page) => {
     const table = page.locator("#runs");
-    for (const [filter, expected] of [
-      ["Lost slots>0", 4],
-      ["exit_status=1", 2],
-      ["rule!=view-merge", 2],
-      ["validity = violated Lost slots > 0 seed==1", 1],
-      ["colour>0", 0],
+    await table.getByLabel("Filter: Promises").click();
+    await table.getByLabel("✓ no violation").uncheck();
+    assert.deepEqual(await readCells(table, 3), ["✗ violates validity", "✗ violates validity"]);
+    assert.match(await table.innerText(), /1 of 2[^]*2 of 4 rows pass the filters of "Promises"/);
+    await selectValues(table, "Seed", ["2"]);
+    const lines = await downloadLines(page, "runs");
+    assert.ok(lines.length === 2 && lines[1].startsWith("view-merge-unsigned,2,1,"), String(lines));
+    await selectValues(table, "protocol.voting_rule", ["view-merge"]);
+    assert.equal(await countRows(table), 0);
+    await clearFilters(table);
+    assert.equal(await countRows(table), 4);
+    assert.ok(await table.getByLabel("✓ no violation").isChecked());
+    await selectValues(page.locator("#means"), "protocol.voting_rule", ["view-merge"]);
+    assert.deepEqual(await readCells(page.locator("#means"), 1), ["view-merge"]);
+  });
+});
+
+test("a range includes or excludes its ends, and names a limit that is no number", async () => {
+  await inspectPage(prepareViolatingSweep(), async (page) => {
+    const table = page.locator("#runs");
+    // The weak rule accepts 13 late proofs in 1,000 slots.
+    for (const [operator, text, expected] of [
+      [">", "0", 2],
+      ["≥", "0", 4],
+      ["≥", "1.3", 2],
+      [">", "1.3", 0],
+      ["≥", "", 4],
+      ["<", "1.3", 2],
+      ["≤", "1,000", 4],
+      ["≤", "−1", 0],
+      ["≤", "0,5", 4],
     ]) {
-      assert.equal(await countMatches(table, filter), expected, filter);
+      await setLimit(table, "Late proofs accepted", operator, text);
+      assert.equal(await countRows(table), expected, `${operator} ${text}`);
     }
-    assert.match(await table.innerText(), /The filter is invalid: "colour" names no column/);
+    assert.match(await table.innerText(), /"0,5" is ignored, because a limit of "Late proofs accepted/);
+    assert.equal(await table.locator('[aria-invalid="true"]').count(), 1);
   });
   await inspectPage(
     getReportUrl("rules/runs/point-001-seed-1"),
     async (page) => {
-      for (const filter of ["1000", "1,000", "slot=1000"])
-        assert.equal(await countMatches(page.locator("#violations"), filter), 1, filter);
+      await setLimit(page.locator("#violations"), "Slot", "≥", "1,000");
+      assert.equal(await countRows(page.locator("#violations")), 1);
       assert.doesNotMatch(await page.innerText("#promise-validity"), /[0-9a-f]{32}/);
     },
     /report.js/,
   );
 });
 
-test("Back from a run keeps the sweep's filter and position", async () => {
+test("filters take labels with spaces, empty cells, many seeds and 12 s terms", async () => {
+  writeScenario("plain.toml", "slots = 10");
+  const variants = "arm=no fault(),a fault(faults=[{kind='vanish',slots='3'}])";
+  runSlotsim(0, "sweep plain.toml --vary prover.cost=10ms,100ms --seeds 31 --output kinds --vary", variants);
+  await inspectPage(getReportUrl("kinds"), async (page) => {
+    const table = page.locator("#runs");
+    await setLimit(table, "Seed", ">", "29");
+    await selectValues(table, "prover.cost", ["100ms"]);
+    await setLimit(table, "Proven, with a fault", "≤", "50");
+    assert.deepEqual(await readCells(table, 2), ["a fault", "a fault"]);
+    await table.getByLabel("Empty cells of Proven, with a fault").check();
+    assert.equal(await countRows(table), 4);
+    await selectValues(table, "arm", ["no fault"]);
+    await setLimit(table, "Proof arrival, p50", "<", "500");
+    assert.deepEqual(await readCells(table, 3), ["30", "31"]);
+
+    await page.getByLabel("Show times in 12 s terms").check();
+    assert.deepEqual(await readCells(table, 1), ["1000ms", "1000ms"]);
+    await setLimit(table, "Proof arrival, p50", "<", "500");
+    assert.equal(await countRows(table), 0);
+    await setLimit(table, "Proof arrival, p50", "<", "5000");
+    await table.getByLabel("Text in Report").fill("SEED-31");
+    assert.deepEqual(await readCells(table, 3), ["31"]);
+  });
+});
+
+test("Back from a run keeps the sweep's filters and position, and a reload keeps them cleared", async () => {
   await inspectPage(
     prepareViolatingSweep(),
     async (page) => {
-      await countMatches(page.locator("#runs"), "seed=2");
+      const table = page.locator("#runs");
+      await selectValues(table, "Seed", ["2"]);
+      await table.getByLabel("Filter: Seed").click();
       const link = page.locator("#runs a").first();
       await link.scrollIntoViewIfNeeded();
       const position = await page.evaluate(() => scrollY);
       await link.click();
       await page.waitForSelector("#timeline");
       await page.goBack();
-      assert.equal(await page.locator("#runs").getByRole("searchbox").inputValue(), "seed=2");
+      assert.equal(await table.getByLabel("Filter: Seed").innerText(), "1 of 2");
+      assert.deepEqual(await readCells(table, 2), ["2", "2"]);
       assert.ok(position > 0 && position === (await page.evaluate(() => scrollY)));
+      await clearFilters(table);
+      await page.reload();
+      assert.equal(await table.getByLabel("Filter: Seed").innerText(), "All");
     },
     /\/rules\//,
   );
+});
+
+test("a sweep that varies no key lists its means by metric", async () => {
+  writeScenario("one.toml", "slots = 10", 'faults = [{ kind = "vanish", slots = "3" }]');
+  runSlotsim(0, "sweep one.toml --output one");
+  await inspectPage(getReportUrl("one"), async (page) => {
+    await page.getByLabel("Show times in 12 s terms").check();
+    assert.match(await page.locator("#means tbody tr").first().innerText(), /^No-ops\s+10(\.0)? \[.*% of slots$/);
+    assert.equal(await countRows(page.locator("#runs")), 3);
+  });
 });
 
 test("no page scrolls sideways on a phone", async () => {
@@ -82,7 +158,7 @@ test("real-world terms follow the speedup, and keep the points of an unfinished 
   runSlotsim(0, "sweep plain.toml --vary prover.cost=10ms,20ms --seeds 1 --share 0/2 --output part");
   runSlotsim(0, "report part");
   await inspectPage(getReportUrl("part"), async (page) => {
-    await page.getByLabel("real-world terms").check();
+    await page.getByLabel("Show times in real-world terms").check();
     assert.match(await page.innerText("header"), /speedup 3/);
     assert.deepEqual(await page.locator("#means td.key").allInnerTexts(), ["30ms", "20ms (not scaled)"]);
     assert.doesNotMatch(await page.textContent("#cpu_seconds_per_slot"), /Times in/);

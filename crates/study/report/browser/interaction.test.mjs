@@ -5,6 +5,7 @@ import { existsSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import {
+  countRows,
   directory,
   downloadFile,
   downloadLines,
@@ -13,6 +14,7 @@ import {
   inspectPage,
   listIllegibleTexts,
   runSlotsim,
+  selectValues,
   writeScenario,
 } from "./support.mjs";
 
@@ -96,7 +98,7 @@ test("an exported plot and its CSV file name the series, the fixed values and th
 
 test("the URL keeps a sweep's axes, and a menu keeps the focus", async () => {
   await inspectPage(`${prepareSweepReport()}#x=unknown&compare=unknown&fixed.payload.size=9MB`, async (page) => {
-    const readMenus = () => page.locator("select option:checked").allTextContents();
+    const readMenus = () => page.locator(".controls option:checked").allTextContents();
     assert.deepEqual(await readMenus(), ["Means", DEADLINE, RULE, "payload.size"]);
     await page.getByRole("combobox", { name: "Horizontal axis" }).focus();
     await page.keyboard.press("ArrowDown");
@@ -115,22 +117,11 @@ test("the URL keeps a sweep's axes, and a menu keeps the focus", async () => {
 test("the table of runs sorts by value, filters, and keeps its keys in view", async () => {
   await inspectPage(prepareSweepReport(), async (page) => {
     const table = page.locator("#runs");
-    const countMatches = async (filter) => {
-      await table.getByRole("searchbox").fill(filter);
-      return table.locator("tbody tr").count();
-    };
-    for (const [filter, expected] of [
-      ["view-merge", 20],
-      ["MERGE", 40],
-      ["deadline >= 900 1mb", 12],
-      ["rule=committee seed=1", 20],
-      ["deadline<1s", 72],
-      ["lost>0", 0],
-      ["proven_percent<=100", 80],
-      ["frozen-only 50kB", 10],
-    ]) {
-      assert.equal(await countMatches(filter), expected, filter);
-    }
+    await selectValues(table, RULE, ["view-merge"]);
+    assert.equal(await countRows(table), 20);
+    await selectValues(table, RULE, ["frozen-only"]);
+    await selectValues(table, "payload.size", ["50kB"]);
+    assert.equal(await countRows(table), 10);
     await table.getByRole("button", { name: "deadline" }).click();
     assert.match(String(await readColumn(page, "runs", 1)), /^0.55s,600ms,.*,950ms,1s$/);
     await page.keyboard.press("Enter");
@@ -148,7 +139,7 @@ test("the table of runs sorts by value, filters, and keeps its keys in view", as
       await readOffsets(),
       offsets.map((offset, index) => (index < 4 ? offset : offset - 900)),
     );
-    await page.getByLabel("12 s terms").check();
+    await page.getByLabel("Show times in 12 s terms").check();
     assert.match(String(await readColumn(page, "runs", 1)), /^10s,9500ms,.*,5.5s$/);
     assert.equal(await table.locator(".scroll").evaluate((element) => element.scrollLeft), 900);
   });

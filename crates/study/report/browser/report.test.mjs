@@ -133,7 +133,7 @@ test("a sweep's report plots the means of its table against the chosen key", asy
 
     const readSaveTime = async () => Number((await downloadLines(page, "time_to_save_p50_ms"))[1].split(",")[5]);
     const saveTime = await readSaveTime();
-    await page.getByLabel("12 s terms").check();
+    await page.getByLabel("Show times in 12 s terms").check();
     assert.ok(Math.abs((await readSaveTime()) / saveTime - 12 / 1.8) < 1e-3);
     assert.equal(await page.getByRole("combobox", { name: "Series" }).inputValue(), "-1");
   });
@@ -148,7 +148,7 @@ test("12 s terms scale each point's varied protocol times, and no other value", 
     const figure = page.locator("#noop_percent > svg");
     const readDomain = () => figure.evaluate((svg) => svg.scale("x").domain);
     assert.deepEqual(await readDomain(), [7, 10]);
-    await page.getByLabel("12 s terms").check();
+    await page.getByLabel("Show times in 12 s terms").check();
     assert.deepEqual(await readDomain(), [35, 100]);
     assert.match(await figure.textContent(), /timing.clock_skew \(ms, 12 s terms\).*1.2s \(not scaled\)/s);
     const lines = await downloadLines(page, "runs");
@@ -299,7 +299,7 @@ test("late saves and stalls are shown in full, in either terms, and an untested 
     assert.match(await page.innerText("#explanation"), new RegExp(`^Slot ${first_slot}:.*Finality stalled`, "s"));
 
     await page.mouse.click(...(await getSlotPosition(page, 60)));
-    await page.getByLabel("12 s terms").check();
+    await page.getByLabel("Show times in 12 s terms").check();
     assert.ok(Math.abs((await readLongestTime()) - 10 * time_to_save_ms.max) < 0.01);
     assert.match(await page.innerText("#explanation"), /deadline of 9,000 ms/);
     assert.match(await page.innerText("#delay-bound"), /bound of 3,000 ms/);
@@ -318,7 +318,7 @@ test("a run and a sweep of version 0.2.0 have a report", async () => {
     );
     runSlotsim(0, `report ${name}/out`);
     await inspectPage(getReportUrl(`${name}/out`), async (page) => {
-      await page.getByLabel("12 s terms").check();
+      await page.getByLabel("Show times in 12 s terms").check();
       assert.match(await page.innerText(".verdict"), name === "live-interrupted" ? /incomplete/ : /^All five promises/);
     });
   }
@@ -411,7 +411,7 @@ for (const [rule, expectedStatus, expectedVerdict] of [
           const verdict = await page.locator(".verdict", { hasText: "in progress" }).elementHandle();
           await page.waitForFunction((element) => !element.isConnected, verdict);
         };
-        await page.getByLabel("12 s terms").focus();
+        await page.getByLabel("Show times in 12 s terms").focus();
         await waitForUpdate();
         assert.equal(await page.locator(".time-scale input:focus").count(), 1);
         await page.getByLabel("Range").pressSequentially("1-");

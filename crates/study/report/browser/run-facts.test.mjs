@@ -5,6 +5,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import {
+  countRows,
   directory,
   downloadFile,
   downloadLines,
@@ -13,6 +14,7 @@ import {
   listIllegibleTexts,
   readText,
   runSlotsim,
+  setLimit,
   writeScenario,
 } from "./support.mjs";
 
@@ -129,9 +131,7 @@ test("the filter of the builders compares in ETH", async () => {
   const expected = builders.filter(({ profit }) => profit > 5e7).length;
   assert.ok(expected > 0 && expected < builders.filter(({ profit }) => profit > 1).length);
   await inspectPage(getReportUrl("profit"), async (page) => {
-    for (const filter of ["profit>0.05", "profit > 0.05 ETH", "profit>50,000,000gwei"]) {
-      await page.locator("#builders").getByRole("searchbox").fill(filter);
-      assert.equal(await page.locator("#builders tbody tr").count(), expected, filter);
-    }
+    await setLimit(page.locator("#builders"), "Profit", ">", "0.05");
+    assert.equal(await countRows(page.locator("#builders")), expected);
   });
 });

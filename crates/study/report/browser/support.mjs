@@ -116,6 +116,24 @@ export async function inspectPage(url, inspect, expectedProblem = /^$/) {
   await page.close();
 }
 
+/** Leaves only `labels` checked in the list of the column `title`. */
+export async function selectValues(table, title, labels) {
+  const list = table.locator("details", { has: table.page().getByLabel(`Filter: ${title}`, { exact: true }) });
+  if (!(await list.evaluate((element) => element.open))) await list.locator("summary").click();
+  await list.getByRole("button", { name: "None" }).click();
+  for (const label of labels) await list.getByLabel(label, { exact: true }).check();
+}
+
+/** Sets one end of the range of the first column whose title starts with `title`. */
+export async function setLimit(table, title, operator, text) {
+  const name = `${">≥".includes(operator) ? "Minimum" : "Maximum"} of ${title}`;
+  await table.getByRole("combobox", { name }).first().selectOption(operator);
+  await table.getByRole("textbox", { name }).first().fill(text);
+}
+
+export const countRows = (table) => table.locator("tbody tr").count();
+export const clearFilters = (table) => table.getByRole("button", { name: "Clear filters" }).click();
+
 export async function downloadFile(page, figureId, format) {
   const button = page.locator(`#${figureId}`).getByRole("button", { name: format });
   const [download] = await Promise.all([page.waitForEvent("download"), button.click()]);

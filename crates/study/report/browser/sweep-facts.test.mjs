@@ -32,31 +32,6 @@ test("in 12 s terms a difference between slot lengths is that of the scaled runs
   });
 });
 
-test("a filter converts the unit of its value, and names a value that it cannot read", async () => {
-  writeScenario("plain.toml", "slots = 10");
-  const keys =
-    "--vary payload.size=500kB,1MB,2MB --vary timing.observation_deadline=900ms,1s --vary network.packet_loss=0.001,0.01";
-  runSlotsim(0, `sweep plain.toml ${keys} --seeds 1 --output units`);
-  await inspectPage(getReportUrl("units"), async (page) => {
-    for (const [filter, expected] of [
-      ["size>750kB", 8],
-      ["size > 1.5 MB", 4],
-      ["size=0.5MB", 4],
-      ["size<1MiB", 8],
-      ["deadline<0.95s", 6],
-      ["deadline<=0.9s", 6],
-      ["packet_loss>0.005", 6],
-      ["packet_loss>0.5%", 6],
-      ["time_to_save_p50<1s", 12],
-      ["size>1s", 0],
-    ]) {
-      await page.locator("#runs").getByRole("searchbox").fill(filter);
-      assert.equal(await page.locator("#runs tbody tr").count(), expected, filter);
-    }
-    assert.match(await page.innerText("#runs"), /The filter is invalid: "1s" is neither a cell of "payload.size"/);
-  });
-});
-
 test("a compared key without a role is fixed at a value that has a difference", async () => {
   writeScenario("plain.toml", "slots = 10");
   runSlotsim(0, "sweep plain.toml --vary payload.size=1kB,2kB --vary prover.cost=1ms,2ms --seeds 1 --output fixed");
@@ -73,9 +48,10 @@ test("a compared key without a role is fixed at a value that has a difference", 
 
 test("a sweep names the faults that --slots dropped", async () => {
   writeScenario("dropped.toml", "slots = 100", 'faults = [{ kind = "withhold-proof", slots = "50" }]');
-  const command = "sweep dropped.toml --vary faults.0.kind=withhold-proof,invalid-proof --slots 20 --seeds 1";
+  const command =
+    "sweep dropped.toml --vary arm=a(),b(faults.0.kind=invalid-proof,prover.cost=1ms) --slots 20 --seeds 1";
   const { stdout } = runSlotsim(0, `${command} --output dropped`);
-  assert.match(stdout, /--slots dropped invalid-proof in slots 50 \(faults.0.kind=invalid-proof\)/);
+  assert.match(stdout, /--slots dropped invalid-proof in slots 50 \(arm=b\)/);
   await inspectPage(getReportUrl("dropped"), async (page) =>
     assert.match(
       await page.innerText(".verdict"),

@@ -1,9 +1,10 @@
 // The tables of a sweep: means, differences, violations and runs.
 
 const defineLabelColumns = (axes) =>
-  axes.map(({ key, index, unit }) => ({
+  axes.map(({ key, index, unit, labels, sortedIndices }) => ({
     title: key,
-    unit,
+    choices: sortedIndices.map((valueIndex) => [valueIndex, labels[valueIndex]]),
+    getChoice: (row) => row.valueIndices[index],
     getValue: (row) => row.labels[index],
     getSortValue: (row) => (unit === null ? row.labels : row.quantities)[index],
     isKey: true,
@@ -30,8 +31,7 @@ function describeRunLinks(runs) {
 }
 
 function createMeanTable(sweep) {
-  const defineMetricColumn = ({ name, title, unit }, index) => ({
-    name,
+  const defineMetricColumn = ({ title, unit }, index) => ({
     title: `${title} (${unit})`,
     getValue: (point) => formatEstimate(createMeanRow(sweep, point, index)),
     getSortValue: (point) => point.estimates[index]?.mean,
@@ -51,9 +51,30 @@ function createMeanTable(sweep) {
   });
 }
 
+/** Returns the means of a sweep that varies no key, with a row for each metric. */
+function createMetricTable(sweep) {
+  const rows = sweep.metrics.map((metric, index) => ({ metric, mean: createMeanRow(sweep, sweep.points[0], index) }));
+  return createTable({
+    id: "means",
+    title: "Means with 95% confidence intervals",
+    isWide: true,
+    rows,
+    listCsvRows: ({ mean }) => [mean],
+    columns: [
+      { title: "Metric", getValue: ({ metric }) => metric.title },
+      {
+        title: "Mean",
+        getValue: ({ mean }) => formatEstimate(mean),
+        getSortValue: ({ mean }) => mean.mean,
+        isNumeric: true,
+      },
+      { title: "Unit", getValue: ({ metric }) => metric.unit },
+    ],
+  });
+}
+
 function createDifferenceTable(sweep, axis) {
-  const defineMetricColumn = ({ name, title, difference_unit }, index) => ({
-    name,
+  const defineMetricColumn = ({ title, difference_unit }, index) => ({
     title: `${title} (${difference_unit})`,
     getValue: (point) => {
       const row = createDifferenceRow(sweep, point, index, axis);
@@ -119,8 +140,7 @@ function createRunTable({ axes, metrics }, runs) {
     digest,
     speedup,
   });
-  const defineMetricColumn = ({ name, title, unit }, index) => ({
-    name,
+  const defineMetricColumn = ({ title, unit }, index) => ({
     title: `${title} (${unit})`,
     getValue: (run) => run.values[index],
     isNumeric: true,
@@ -139,7 +159,6 @@ function createRunTable({ axes, metrics }, runs) {
         title: "Promises",
         getValue: (run) => createStatus(describeRunResult(run)),
         getSortValue: (run) => describeRunResult(run).join(),
-        getKeyword: (run) => describeRunResult(run)[0],
       },
       { title: "Report", getValue: createRunLink, getSortValue: (run) => run.name },
       ...metrics.map(defineMetricColumn),

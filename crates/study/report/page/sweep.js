@@ -82,6 +82,7 @@ function createAxisControls({ axes, manifest }, { roles, fixedIndices, comparedI
 
 /** Returns the metric plots and their menus, as the view parameters select them. */
 function createMetricSection(sweep) {
+  if (sweep.axes.length === 0) return "";
   const selection = readAxisSelection(sweep.manifest);
   const [{ axes }, { roles, fixedIndices, comparedIndex }] = [sweep, selection];
   const fixedAxes = axes.filter(({ index }) => !Object.values(roles).includes(index));
@@ -145,7 +146,7 @@ function createSweepVerdict({ axes, unfinishedRunCount: unfinishedCount }, runs)
   ];
   const describeViolatedRun = (run) => [
     createRunLink(run),
-    ` (${describePoint(axes, run.labels)}, seed ${run.seed}) violates `,
+    ` (${[describePoint(axes, run.labels), `seed ${run.seed}`].filter(Boolean).join(", ")}) violates `,
     `${run.violations.map(({ promise, slot }) => `${promise} in slot ${formatNumber(slot)}`).join(" and ")}.`,
     hasExceededFaultModel(run) &&
       ` It exceeded the fault model in slot ${formatNumber(run.fault_model_exceeded_in_slot)}.`,
@@ -178,7 +179,9 @@ function createSweepVerdict({ axes, unfinishedRunCount: unfinishedCount }, runs)
 function drawSweepPage(main, metricContainer, recordedSweep) {
   const sweep = prepareSweep(recordedSweep);
   const { manifest, points } = sweep;
-  const runs = points.flatMap(({ labels, quantities, runs }) => runs.map((run) => ({ ...run, labels, quantities })));
+  const runs = points.flatMap(({ labels, quantities, valueIndices, runs }) =>
+    runs.map((run) => ({ ...run, labels, quantities, valueIndices })),
+  );
   const speedups = runs.map((run) => run.speedup);
   const facts = [
     `${manifest.engine} engine`,
@@ -200,7 +203,7 @@ function drawSweepPage(main, metricContainer, recordedSweep) {
     createSection(
       "Tables",
       createFigureGrid(
-        createMeanTable(sweep),
+        sweep.axes.length > 0 ? createMeanTable(sweep) : createMetricTable(sweep),
         listComparableAxes(sweep.axes).map((axis) => createDifferenceTable(sweep, axis)),
         createRunTable(sweep, runs),
       ),

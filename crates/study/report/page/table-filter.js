@@ -1,135 +1,151 @@
-// The filter of a table: terms of text, and comparisons of a column with a value.
+// The filters of a table. Each column has a control: a list of its values, a range, or a part of its text.
 
-const FILTER_HELP =
-  "Rows must match every term. A term is text, or part of a column's title with a comparison, such as seed=2 or lost>0.";
-
-/** For each operator, the results of `d3.ascending` that satisfy it. */
-const OPERATOR_ORDERS = { "<": [-1], "<=": [-1, 0], "=": [0], "==": [0], "!=": [-1, 1], ">=": [0, 1], ">": [1] };
-
-const MAX_LISTED_COLUMN_COUNT = 4;
-
-class FilterError extends Error {}
+/** A column with more distinct values gets a range or a text field instead of their list. */
+const MAX_LISTED_VALUE_COUNT = 30;
+/** The comparisons of each end of a range, of which the first is the default. */
+const RANGE_OPERATORS = {
+  min: { "≥": (value, limit) => value >= limit, ">": (value, limit) => value > limit },
+  max: { "≤": (value, limit) => value <= limit, "<": (value, limit) => value < limit },
+};
 
 const getSortValue = (column, row) => (column.getSortValue ?? column.getValue)(row);
 const formatCell = (value) => (typeof value === "number" || value === null ? formatNumber(value) : value);
-const normalizeText = (text) =>
-  text
-    .toLowerCase()
-    .replaceAll("−", "-")
-    .replace(/(?<=\d),(?=\d{3}(?!\d))/g, "");
-/** Returns a form of a column's name in which spaces, underscores and other punctuation are equal. */
-const joinWords = (text) => (text.toLowerCase().match(/[\p{L}\p{N}]+/gu) ?? []).join("_");
-const stripUnit = (title) => title.replace(/ \(.*\)$/, "");
+const isEmptyValue = (value) => value === null || value === undefined || Number.isNaN(value);
 
 function getCellText(column, row) {
   const value = formatCell(column.getValue(row));
-  return normalizeText(String(value?.textContent ?? value ?? ""));
+  return String(value?.textContent ?? value ?? "");
 }
 
-/** Returns the first word of the column's `unit`, or of the parentheses that end its title. */
-const getColumnUnit = ({ unit, title }) => (unit ?? /\((.*)\)$/.exec(title)?.[1] ?? "").split(/[, ]/)[0];
-
-const hasCellText = (column, row, text) => getCellText(column, row) === text || column.getKeyword?.(row) === text;
-const quoteTitle = ({ title }) => `"${title}"`;
+/** Returns the number in `text`, which may be written as a cell is; null if `text` is blank, and otherwise NaN. */
+function parseLimit(text = "") {
+  const number = text.trim().replace("−", "-");
+  return number
+    ? Number(/^[+-]?[1-9]\d{0,2}(,\d{3})+(\.\d*)?$/.test(number) ? number.replaceAll(",", "") : number)
+    : null;
+}
 
 /**
- * Returns the columns that `name` may mean. A whole name takes precedence over a part of one, and the table over its CSV
- * file. A part never matches the unit in a title.
+ * Returns the filter of `column`, which has `createControl`, `createPredicate` and optionally `describeError`. They take
+ * the filter's state, which is plain data, and initially `{}`. The predicate is null while the state excludes nothing.
  */
-function listNamedColumns(name, { rows, columns, listCsvRows = (row) => [row] }) {
-  const [csvRow, otherCsvRow] = listCsvRows(rows[0]);
-  const csvColumns = Object.entries(otherCsvRow ? {} : csvRow).map(([title, value]) => ({
-    title,
-    getValue: (row) => listCsvRows(row)[0][title],
-    isNumeric: typeof value === "number",
-  }));
-  const key = joinWords(name);
-  if (!key) return [];
-  const listNames = ({ title, name = "" }) => [stripUnit(title), name, name.replace(/_percent$/, "")].map(joinWords);
-  const hasName = (column) => [joinWords(column.title), ...listNames(column)].includes(key);
-  const hasLastPart = ({ title, isKey }) => isKey && joinWords(title).endsWith(`_${key}`);
-  const hasPart = (column) => listNames(column).some((text) => text.includes(key));
-  const matches = [
-    columns.filter(({ title }) => title.toLowerCase() === name),
-    ...[hasName, hasLastPart, hasPart].flatMap((isMatch) => [columns.filter(isMatch), csvColumns.filter(isMatch)]),
-  ];
-  return matches.find((list) => list.length > 0) ?? [];
+function defineFilter(column, rows) {
+  if (column.choices) return defineListFilter(column, column.choices, column.getChoice);
+  const isQuantity = ["number", "bigint"].includes(typeof getSortValue(column, rows[0]));
+  if (column.isNumeric || (isQuantity && !column.isKey)) return defineRangeFilter(column, rows);
+  const firstRows = new Map();
+  for (const row of rows) {
+    const text = getCellText(column, row);
+    if (!firstRows.has(text)) firstRows.set(text, row);
+    if (firstRows.size > MAX_LISTED_VALUE_COUNT)
+      return isQuantity ? defineRangeFilter(column, rows) : defineTextFilter(column);
+  }
+  const choices = d3.sort(firstRows, ([, row]) => getSortValue(column, row)).map(([text]) => [text, text || "(empty)"]);
+  return defineListFilter(column, choices, (row) => getCellText(column, row));
 }
 
-function findFilterColumn(name, table) {
-  const columns = listNamedColumns(name, table);
-  if (columns.length === 0) throw new FilterError(`"${name}" names no column.`);
-  if (columns.length === 1) return columns[0];
-  const titles = columns.slice(0, MAX_LISTED_COLUMN_COUNT).map(quoteTitle).join(", ");
-  const omittedCount = columns.length - MAX_LISTED_COLUMN_COUNT;
-  throw new FilterError(
-    `"${name}" is ambiguous: it matches ${titles}${omittedCount > 0 ? ` and ${omittedCount} more` : ""}.`,
-  );
-}
-
-/** Returns the `matchesRow` predicate of `term`, and a `note` that names its column. */
-function parseComparison(term, table) {
-  const [, name, operator, operand] = /^([^<>=!]+)([<>=!]+)(.+)$/.exec(term) ?? [];
-  const orders = OPERATOR_ORDERS[operator];
-  if (!orders) throw new FilterError(`"${term}" is no comparison such as seed=2, seed!=2 or seed>2.`);
-  const column = findFilterColumn(name, table);
-  const note = `"${name}" is the column ${quoteTitle(column)}`;
-  const hasOperand = (row) => hasCellText(column, row, operand);
-  const [equalRow, quantity] = [table.rows.find(hasOperand), parseQuantity(operand, getColumnUnit(column))];
-  const isEquality = !/[<>]/.test(operator);
-  const hasNumber = (row) => ["number", "bigint"].includes(typeof getSortValue(column, row));
-  if (isEquality && !column.isNumeric && !table.rows.some(hasNumber)) {
-    return {
-      matchesRow: (row) => hasOperand(row) === orders.includes(0),
-      note: equalRow ? `${note}.` : `${note}, in which no row has "${operand}".`,
+/** `choices` are pairs of a result of `getChoice` and its label. */
+function defineListFilter({ title }, choices, getChoice) {
+  const createControl = ({ excluded = [] }, setState) => {
+    const boxes = choices.map(([choice, label]) =>
+      createElement("input", { type: "checkbox", ariaLabel: label, checked: !excluded.includes(choice) }),
+    );
+    const summary = createElement("summary", { ariaLabel: `Filter: ${title}` });
+    const showCount = () => {
+      const count = boxes.filter(({ checked }) => checked).length;
+      summary.textContent = count === boxes.length ? "All" : `${count} of ${boxes.length}`;
     };
-  }
-  // An operand that is a cell's text, such as `1s`, stands for that cell's value, unless the cell is a rounded number.
-  const isCellValue = equalRow && (!column.isNumeric || Number.isNaN(quantity));
-  const limit = isCellValue ? getSortValue(column, equalRow) : quantity;
-  if (Number.isNaN(limit))
-    throw new FilterError(`"${operand}" is neither a cell of "${column.title}" nor a number in its unit.`);
-  const getOrder = (row) => (isEquality && hasOperand(row) ? 0 : d3.ascending(getSortValue(column, row), limit));
-  return { matchesRow: (row) => orders.includes(getOrder(row)), note: `${note}.` };
-}
-
-function parseTextTerm(term, { rows, columns }) {
-  const textColumns = columns.filter(({ isNumeric }) => !isNumeric);
-  const hasEqualCell = (row, columns) => columns.some((column) => hasCellText(column, row, term));
-  // `view-merge` selects that rule, and not `view-merge-unsigned` as well.
-  if (rows.some((row) => hasEqualCell(row, textColumns))) return (row) => hasEqualCell(row, textColumns);
-  return (row) =>
-    textColumns.some((column) => getCellText(column, row).includes(term)) ||
-    (/^[-\d.]+$/.test(term) && hasEqualCell(row, columns));
-}
-
-const isComparison = (term) => /[<>=]/.test(term);
-
-/** Splits `filter` at its spaces. The words before an operator are one name, as far as they name a column together. */
-function splitTerms(table, filter) {
-  const text = normalizeText(filter)
-    .replace(/\s*([<>=!]+)\s*/g, "$1")
-    .replace(/(?<=\d)\s+(\S+)/g, (text, word) => (isUnitSuffix(word) ? word : text));
-  const terms = [];
-  for (const word of text.match(/\S+/g) ?? []) {
-    const lastWord = word.split(/[<>=!]/)[0];
-    const startsName = (index) => listNamedColumns([...terms.slice(index), lastWord].join(" "), table).length > 0;
-    const indices = isComparison(word) ? d3.range(terms.findLastIndex(isComparison) + 1, terms.length) : [];
-    terms.push([...terms.splice(indices.find(startsName) ?? terms.length), word].join(" "));
-  }
-  return terms;
-}
-
-/**
- * Returns the `rows` of `table` that match every term of `filter`, and `notes` on the columns that it compares. Throws a
- * `FilterError` for an invalid term.
- */
-function filterRows(table, filter) {
-  const conditions = splitTerms(table, filter).map((term) =>
-    isComparison(term) ? parseComparison(term, table) : { matchesRow: parseTextTerm(term, table) },
-  );
-  return {
-    rows: table.rows.filter((row) => conditions.every(({ matchesRow }) => matchesRow(row))),
-    notes: [...new Set(conditions.flatMap(({ note }) => note ?? []))],
+    const onchange = () => {
+      showCount();
+      setState({ excluded: choices.filter((_, index) => !boxes[index].checked).map(([choice]) => choice) });
+    };
+    const createSelectButton = (text, checked) =>
+      createButton(text, () => {
+        for (const box of boxes) box.checked = checked;
+        onchange();
+      });
+    showCount();
+    const labels = boxes.map((box, index) => createElement("label", {}, box, choices[index][1]));
+    const buttons = [createSelectButton("All", true), createSelectButton("None", false)];
+    return createElement(
+      "details",
+      { onchange },
+      summary,
+      createElement("div", { className: "choices" }, buttons, labels),
+    );
   };
+  const createPredicate = ({ excluded = [] }) => {
+    const excludedChoices = new Set(excluded);
+    return choices.some(([choice]) => excludedChoices.has(choice))
+      ? (row) => !excludedChoices.has(getChoice(row))
+      : null;
+  };
+  return { createControl, createPredicate };
+}
+
+function defineRangeFilter(column, rows) {
+  const ends = Object.keys(RANGE_OPERATORS);
+  const getOperator = (state, end) => state[`${end}Operator`] ?? Object.keys(RANGE_OPERATORS[end])[0];
+  const createControl = (state, setState) => {
+    const hasEmptyCell = rows.some((row) => isEmptyValue(getSortValue(column, row)));
+    const updateState = (changes) => setState((state = { ...state, ...changes }));
+    const createEnd = (end, index) => {
+      const name = `${index === 0 ? "Minimum" : "Maximum"} of ${column.title}`;
+      const options = Object.keys(RANGE_OPERATORS[end]).map((operator) =>
+        createElement("option", { selected: operator === getOperator(state, end) }, operator),
+      );
+      const onchange = ({ target }) => updateState({ [`${end}Operator`]: target.value });
+      const markInput = () => (input.ariaInvalid = String(Number.isNaN(parseLimit(input.value))));
+      const input = createElement("input", {
+        ariaLabel: name,
+        placeholder: end,
+        value: state[end] ?? "",
+        oninput: () => {
+          markInput();
+          updateState({ [end]: input.value });
+        },
+      });
+      markInput();
+      const select = createElement("select", { ariaLabel: `Comparison with the ${name}`, onchange }, options);
+      return createElement("div", { className: "limit" }, select, input);
+    };
+    const emptyBox = createElement("input", {
+      type: "checkbox",
+      ariaLabel: `Empty cells of ${column.title}`,
+      checked: Boolean(state.keepsEmptyCells),
+      onchange: () => updateState({ keepsEmptyCells: emptyBox.checked }),
+    });
+    return [...ends.map(createEnd), hasEmptyCell && createElement("label", {}, emptyBox, "or empty")];
+  };
+  const createPredicate = (state) => {
+    const limits = ends.map((end) => [RANGE_OPERATORS[end][getOperator(state, end)], parseLimit(state[end])]);
+    const validLimits = limits.filter(([, limit]) => !isEmptyValue(limit));
+    if (validLimits.length === 0) return null;
+    return (row) => {
+      const value = getSortValue(column, row);
+      if (isEmptyValue(value)) return Boolean(state.keepsEmptyCells);
+      // The rounding removes a binary remainder, which would put a value on the wrong side of an equal limit.
+      const rounded = typeof value === "number" && !Number.isInteger(value) ? Number(value.toPrecision(12)) : value;
+      return validLimits.every(([compareValues, limit]) => compareValues(rounded, limit));
+    };
+  };
+  const describeError = (state) => {
+    const text = ends.map((end) => state[end]).find((text) => Number.isNaN(parseLimit(text)));
+    return text && `"${text}" is ignored, because a limit of "${column.title}" must be a number without a unit.`;
+  };
+  return { createControl, createPredicate, describeError };
+}
+
+function defineTextFilter(column) {
+  const createControl = ({ text = "" }, setState) =>
+    createElement("input", {
+      type: "search",
+      ariaLabel: `Text in ${column.title}`,
+      placeholder: "Contains",
+      value: text,
+      oninput: ({ target }) => setState({ text: target.value }),
+    });
+  const createPredicate = ({ text }) =>
+    text ? (row) => getCellText(column, row).toLowerCase().includes(text.toLowerCase()) : null;
+  return { createControl, createPredicate };
 }

@@ -1,12 +1,12 @@
 // Tables that sort and filter their rows, and keep their key columns in view.
 
-/** A table displays this many cells until more rows are requested, which keeps typing in its filter responsive. */
+/** A table displays this many cells until more rows are requested, which keeps typing in its filters responsive. */
 const INITIAL_CELL_COUNT = 4000;
 const MIN_FILTERED_ROW_COUNT = 11;
 /** A printed table has its key columns and this many more, which fit on a page. */
 const MAX_PRINTED_COLUMN_COUNT = 6;
 
-/** The filter and the sort order of each table by its id, so that a redraw and Back keep them. */
+/** The filters and the sort order of each table by its id, so that a redraw and Back keep them. */
 const tableStates = new Map(history.state?.tableStates);
 
 /** Keeps the copy in the current history entry up to date, because a reload restores it. */
@@ -18,14 +18,11 @@ addEventListener("popstate", updateStoredTableStates);
 const defineTextColumn = (title, key) => ({ title, getValue: (row) => row[key] });
 const defineNumberColumn = (title, key) => ({ ...defineTextColumn(title, key), isNumeric: true });
 
-/** Returns the result of `filterRows` with its rows in order. Rows without a value are last in either direction. */
-function selectRows(table, { filter, sortIndex, isDescending }) {
-  const { rows, notes } = filterRows(table, filter);
-  if (sortIndex === null) return { rows, notes };
+/** Rows without a value are last in either direction. */
+function sortRows(rows, column, isDescending) {
   const compareValues = isDescending ? d3.descending : d3.ascending;
-  const entries = rows.map((row) => ({ row, value: getSortValue(table.columns[sortIndex], row) }));
-  const sortedEntries = d3.sort(entries, (first, second) => compareValues(first.value, second.value));
-  return { rows: sortedEntries.map(({ row }) => row), notes };
+  const entries = rows.map((row) => ({ row, value: getSortValue(column, row) }));
+  return d3.sort(entries, (first, second) => compareValues(first.value, second.value)).map(({ row }) => row);
 }
 
 /** Offsets each sticky key column by the widths of those before it. */
@@ -61,15 +58,15 @@ const insertWordBreaks = (text) => text.split(/(?<=[._])/).flatMap((part) => [pa
  * Creates a table of `options.rows`. `options.listCsvRows` maps a row to those of the CSV file.
  *
  * A column has a `title`, and `getValue`, which returns a number, text or an element. Optionally it has `getSortValue`,
- * `isNumeric`, and `isKey`, which keeps it in view. Key columns come first. For filters it may have a second `name`, a
- * `unit`, and `getKeyword`, which returns a word that stands for a row's cell.
+ * `isNumeric`, and `isKey`, which keeps it in view. Key columns come first. Its filter lists `choices`, if it has them:
+ * pairs of a result of its `getChoice` and a label.
  */
 function createTable(options) {
   const { id, title, rows, columns, listCsvRows = (row) => [row] } = options;
   if (rows.length === 0) return createFigureFrame(options, null);
   if (!tableStates.has(id))
     tableStates.set(id, {
-      filter: "",
+      filters: new Map(),
       sortIndex: null,
       isDescending: false,
       rowLimit: Math.ceil(INITIAL_CELL_COUNT / columns.length),
@@ -87,45 +84,56 @@ function createTable(options) {
   const [header, body] = [createTableRow("th", columns, createSortButton), createElement("tbody")];
   const rowCountNote = createMutedText();
   const moreRowsButton = createButton("Show more rows", () => updateState({ rowLimit: 2 * state.rowLimit }));
-  const csvButton = createCsvButton(id, () => selectRows(options, state).rows.flatMap(listCsvRows));
+  const hasFilters = rows.length >= (columns[0].isKey ? 2 : MIN_FILTERED_ROW_COUNT);
+  const filters = hasFilters ? columns.map((column) => ({ ...defineFilter(column, rows), name: column.title })) : [];
+  // The title of a time has its terms, so a limit never applies in other terms than it was typed in.
+  const getFilterState = ({ name }) => state.filters.get(name) ?? {};
+  const listPredicates = () => filters.flatMap((filter) => filter.createPredicate(getFilterState(filter)) ?? []);
+  const createFilterControl = (_, index) =>
+    filters[index].createControl(getFilterState(filters[index]), (filterState) =>
+      updateState({ filters: state.filters.set(filters[index].name, filterState) }),
+    );
+  const filterRow = hasFilters && createElement("tr", { className: "filters" });
+  const drawFilters = () => filterRow.replaceChildren(...createTableRow("th", columns, createFilterControl).cells);
+  const clearButton = createButton("Clear filters", () => {
+    updateState({ filters: new Map() });
+    drawFilters();
+  });
+  const csvButton = createCsvButton(id, () => selectRows().flatMap(listCsvRows));
+
+  function selectRows() {
+    const predicates = listPredicates();
+    const matches = rows.filter((row) => predicates.every((matchesRow) => matchesRow(row)));
+    return state.sortIndex === null ? matches : sortRows(matches, columns[state.sortIndex], state.isDescending);
+  }
 
   function drawRows() {
     const createRow = (row) => createTableRow("td", columns, (column) => formatCell(column.getValue(row)));
-    let [matches, filterNotes, filterError] = [[], [], null];
-    try {
-      ({ rows: matches, notes: filterNotes } = selectRows(options, state));
-    } catch (error) {
-      if (!(error instanceof FilterError)) throw error;
-      filterError = error;
-    }
+    const matches = selectRows();
     body.replaceChildren(...matches.slice(0, state.rowLimit).map(createRow));
     const direction = state.isDescending ? "descending" : "ascending";
     for (const cell of header.cells) cell.ariaSort = cell.cellIndex === state.sortIndex ? direction : null;
     moreRowsButton.hidden = matches.length <= state.rowLimit;
     csvButton.disabled = matches.length === 0;
+    const names = filters
+      .filter((filter) => filter.createPredicate(getFilterState(filter)))
+      .map(({ name }) => `"${name}"`);
+    const errors = filters.map((filter) => filter.describeError?.(getFilterState(filter))).filter(Boolean);
+    clearButton.hidden = names.length + errors.length === 0;
     const notes = [
-      filterError && `The filter is invalid: ${filterError.message}`,
-      state.filter &&
-        !filterError &&
-        `The filter "${state.filter}" matches ${formatNumber(matches.length)} of ${formatCount(rows.length, "row")}.`,
-      ...filterNotes,
+      ...errors,
+      names.length > 0 &&
+        `${formatNumber(matches.length)} of ${formatCount(rows.length, "row")} pass the filters of ${names.join(", ")}.`,
       matches.length > state.rowLimit &&
         `These are the first ${formatCount(state.rowLimit, "row")}; the CSV file has all ${formatNumber(matches.length)}.`,
     ];
     rowCountNote.textContent = notes.filter(Boolean).join(" ");
   }
 
+  if (hasFilters) drawFilters();
   drawRows();
   header.querySelectorAll(".key").forEach((cell) => keyColumnObserver.observe(cell));
-  const filterInput = createElement("input", {
-    type: "search",
-    placeholder: "Filter: text, or column>0",
-    title: FILTER_HELP,
-    ariaLabel: `Filter: ${title}`,
-    value: state.filter,
-    oninput: () => updateState({ filter: filterInput.value }),
-  });
-  const table = createElement("table", {}, createElement("thead", {}, header), body);
+  const table = createElement("table", {}, createElement("thead", {}, header, filterRow), body);
   const content = [
     createElement("div", { className: "scroll", tabIndex: 0 }, table),
     rowCountNote,
@@ -133,6 +141,5 @@ function createTable(options) {
     header.querySelector(".screen-only") &&
       createElement("p", { className: "muted print-only" }, "The CSV file has further columns."),
   ];
-  const hasFilter = columns[0].isKey || rows.length >= MIN_FILTERED_ROW_COUNT;
-  return createFigureFrame(options, content, [hasFilter && filterInput, csvButton]);
+  return createFigureFrame(options, content, [clearButton, csvButton]);
 }

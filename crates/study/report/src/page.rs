@@ -21,7 +21,6 @@ pub const SCRIPT: &str = concat!(
     "\n;(() => {\n'use strict';\n",
     include_str!("../page/elements.js"),
     include_str!("../page/view-state.js"),
-    include_str!("../page/quantity.js"),
     include_str!("../page/table-filter.js"),
     include_str!("../page/table.js"),
     include_str!("../page/time-scale.js"),
