@@ -13,6 +13,7 @@
 mod archive;
 mod audit;
 mod chain_entries;
+mod checked_segments;
 mod checkpoint_files;
 mod checkpoint_timer;
 mod disk;

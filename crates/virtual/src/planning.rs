@@ -5,10 +5,17 @@ mod export;
 pub use crate::chain_entries::{ChainEntries, ChainEntry};
 pub use export::{ExportedNode, SavedCluster};
 
-use crate::{error::Result, guiding_run::GuidingRun, placement::Placement, setup::Setup};
+use crate::{
+    error::{Error, Result},
+    guiding_run::GuidingRun,
+    node_states::NodeStates,
+    placement::Placement,
+    segments::{FinalPass, SegmentPlan, Simulator, run_segments},
+    setup::Setup,
+};
 use slotsim_scenario::Scenario;
-use slotsim_types::{Backend, Block, Config, Preimages, Slot};
-use std::{iter::Peekable, sync::Arc};
+use slotsim_types::{Backend, Block, Config, Preimages, Slot, record_preimages};
+use std::{iter::Peekable, ops::ControlFlow, sync::Arc};
 
 /// The run reports a state at least this often, so that its caller can discard preimages.
 const MAX_REPORT_INTERVAL_SLOTS: u64 = 128;
@@ -69,20 +76,37 @@ impl PlanningEngine {
         desired_slots: impl Iterator<Item = Slot>,
         mut on_report: impl FnMut(StateReport) -> NextReport,
     ) -> Result<()> {
-        self.run_sequentially(start, (thread_count, is_cancelled), &mut desired_slots.peekable(), &mut on_report)
+        let (mut nodes, desired_slots) = (start.map(|start| start.0), &mut desired_slots.peekable());
+        let first_slot = nodes.as_ref().map_or(Slot::GENESIS, |nodes| nodes.header.next_slot);
+        let (mut next_report, mut early_slots) = (NextReport::AtDesiredSlot, Vec::new());
+        if let Some(plan) = SegmentPlan::new(&self.setup, first_slot, thread_count).filter(|_| self.setup.is_symbolic) {
+            let end_slot = plan.get_slots(plan.get_segment_count() - 1).end;
+            early_slots.extend(std::iter::from_fn(|| desired_slots.next_if(|&slot| slot <= end_slot)));
+            let simulator = Simulator::new(&self.setup, &plan, is_cancelled);
+            nodes = run_planned_segments(&simulator, nodes, &early_slots, &mut |report| {
+                next_report = on_report(report);
+                next_report
+            })?;
+            if nodes.is_none() {
+                return Ok(());
+            }
+        }
+        // Too many wrong guesses end the segments before the last of `early_slots`.
+        let desired_slots = &mut early_slots.into_iter().chain(desired_slots).peekable();
+        self.run_sequentially((nodes, next_report), (thread_count, is_cancelled), desired_slots, &mut on_report)
     }
 
     fn run_sequentially(
         &self,
-        start: Option<SavedCluster>,
+        (nodes, mut next_report): (Option<NodeStates>, NextReport),
         (thread_count, is_cancelled): (usize, &(dyn Fn() -> bool + Sync)),
         desired_slots: &mut Peekable<impl Iterator<Item = Slot>>,
         on_report: &mut dyn FnMut(StateReport) -> NextReport,
     ) -> Result<()> {
         let worker_count = thread_count.min(self.get_config().get_node_count() / MIN_NODES_PER_WORKER);
         let placement = Placement::new(&self.setup.model.topology, worker_count);
-        let mut run = GuidingRun::new(&self.setup, &placement, start.map(|start| start.0))?;
-        let (mut report_slot, mut next_report) = (run.next_slot, NextReport::AtDesiredSlot);
+        let mut run = GuidingRun::new(&self.setup, &placement, nodes)?;
+        let mut report_slot = run.next_slot;
         while next_report != NextReport::Never && !is_cancelled() {
             run.run_slot(self.setup.is_symbolic);
             let slot = run.next_slot;
@@ -96,5 +120,42 @@ impl PlanningEngine {
             }
         }
         Ok(())
+    }
+}
+
+/// Reports the states at `desired_slots` and at the end of each segment. Returns the last one, unless the run must end.
+fn run_planned_segments(
+    simulator: &Simulator,
+    nodes: Option<NodeStates>,
+    desired_slots: &[Slot],
+    on_report: &mut dyn FnMut(StateReport) -> NextReport,
+) -> Result<Option<NodeStates>> {
+    let is_desired = |slot| desired_slots.binary_search(&slot).is_ok();
+    let final_pass: &FinalPass<_> = &|simulator, worker, slots, is_cancelled| {
+        let (mut states, mut preimages) = (Vec::new(), Preimages::default());
+        for slot in (slots.start.0..slots.end.0).map(Slot) {
+            if (simulator.is_interrupted)() {
+                return Err(Error::Interrupted);
+            } else if is_cancelled() {
+                return Ok(None);
+            }
+            record_preimages(&mut preimages, || worker.run_slot(slot));
+            worker.engine.collector = simulator.create_collector();
+            if slot + 1 < slots.end && is_desired(slot + 1) {
+                states.push((simulator.save_nodes(worker, slot + 1), std::mem::take(&mut preimages)));
+            }
+        }
+        Ok(Some((states, preimages)))
+    };
+    let outcome = run_segments(simulator, nodes, final_pass, |_, (states, last_preimages), end| {
+        let must_end = states.into_iter().chain([(end.clone(), last_preimages)]).any(|(nodes, preimages)| {
+            let (is_desired, preimages) = (is_desired(nodes.header.next_slot), vec![preimages]);
+            on_report(StateReport { cluster: SavedCluster(nodes), preimages, is_desired }) == NextReport::Never
+        });
+        Ok(if must_end { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    });
+    match outcome {
+        Err(Error::Interrupted) => Ok(None),
+        outcome => Ok(outcome?.nodes),
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A block's id depends on the timing of every earlier slot, so each segment is simulated twice. Its *draft* starts from
 //! genesis shortly before it, and soon has the true timing but other ids. Renaming the drafts in order gives a guess of
-//! the state at each boundary, from which the *final pass* runs. The checker reads a segment only if that guess equals the
+//! the state at each boundary, from which the *final pass* runs. A segment counts only if that guess equals the
 //! whole state at the end of the previous one, so the results are those of a sequential run.
 
 mod dispatcher;
@@ -12,11 +12,11 @@ mod renaming;
 mod tasks;
 
 pub use plan::SegmentPlan;
+pub use tasks::{FinalPass, Simulator};
 
-use crate::{error::Result, node_states::NodeStates, supervisor::Supervisor};
+use crate::{error::Result, node_states::NodeStates};
 use dispatcher::Dispatcher;
-use std::{sync::Arc, thread};
-use tasks::Simulator;
+use std::{ops::ControlFlow, sync::Arc, thread};
 
 /// The guesses that were right, and those that were wrong.
 #[derive(Clone, Copy, Default)]
@@ -31,16 +31,17 @@ pub struct SegmentOutcome {
     pub counts: SegmentCounts,
 }
 
-/// Simulates and checks the segments of `plan` from `nodes`, or else from time 0. Returns early if too many guesses are wrong.
-pub fn run_segments<'a>(
-    plan: &'a SegmentPlan,
-    supervisor: &mut Supervisor<'a>,
+/// Runs the segments of `simulator` from `nodes`, or else from time 0. Passes the index, the result of `final_pass` and the end of
+/// each to `on_segment`, in order. Returns early if too many guesses are wrong.
+pub fn run_segments<T: Send>(
+    simulator: &Simulator,
     nodes: Option<NodeStates>,
-    mut save_checkpoint: impl FnMut(&mut Supervisor, &NodeStates) -> Result<()>,
+    final_pass: &FinalPass<T>,
+    mut on_segment: impl FnMut(usize, T, &NodeStates) -> Result<ControlFlow<()>>,
 ) -> Result<SegmentOutcome> {
-    let simulator = Simulator::new(&supervisor.setup.scenario, plan, supervisor.interrupt);
+    let plan = simulator.plan;
     thread::scope(|scope| {
-        let mut dispatcher = Dispatcher::new(scope, &simulator);
+        let mut dispatcher = Dispatcher::new(scope, simulator, final_pass);
         let (mut nodes, mut index, mut counts) = (nodes.map(Arc::new), 0, SegmentCounts::default());
         while index < plan.get_segment_count() && !plan.is_exhausted(counts.accepted, counts.rejected) {
             let segment = dispatcher.wait_for_segment(index, &nodes)?;
@@ -52,13 +53,8 @@ pub fn run_segments<'a>(
                 }
                 counts.accepted += 1;
             }
-            supervisor.replace_workers(&plan.placement);
-            supervisor.image.workers[0].event_count = segment.event_count;
-            if supervisor.check_report(segment.report, segment.audit_start)?.is_break() {
+            if on_segment(index, segment.output, &segment.end)?.is_break() {
                 return Ok(SegmentOutcome { nodes: None, counts });
-            }
-            if plan.has_checkpoint_after(index) {
-                save_checkpoint(supervisor, &segment.end)?;
             }
             (nodes, index) = (Some(Arc::new(segment.end)), index + 1);
         }

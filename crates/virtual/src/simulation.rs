@@ -2,6 +2,7 @@
 
 use crate::{
     RunOptions, RunOutcome,
+    checked_segments::check_segments,
     checkpoint_files::{WriteRequest, spawn_writer},
     checkpoint_timer::{CheckpointSchedule, CheckpointTimer},
     error::Result,
@@ -10,7 +11,7 @@ use crate::{
     node_states::{NodeStates, StateHeader},
     parallel,
     placement::Placement,
-    segments::{SegmentCounts, SegmentPlan, run_segments},
+    segments::{SegmentCounts, SegmentPlan},
     setup::Setup,
     state::{load_run, save_run},
     supervisor::{Supervisor, Usage},
@@ -75,7 +76,7 @@ pub fn simulate(
             directory.map(|directory| spawn_writer(scope, directory, first_slot, max_total_bytes)).transpose()?;
         let mut segment_counts = None;
         if let Some(plan) = &plan {
-            let outcome = run_segments(plan, &mut supervisor, nodes.take(), |supervisor, nodes| {
+            let outcome = check_segments(plan, &mut supervisor, nodes.take(), |supervisor, nodes| {
                 let Some(writer) = &writer else { return Ok(()) };
                 send_checkpoint(writer, supervisor, save_run(supervisor, nodes))
             })?;

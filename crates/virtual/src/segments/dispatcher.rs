@@ -2,7 +2,7 @@
 
 use super::{
     forecast::Forecast,
-    tasks::{Segment, Simulator, Start},
+    tasks::{FinalPass, Segment, Simulator, Start},
 };
 use crate::{archive::SharedChain, error::Result, node_states::NodeStates};
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
@@ -13,7 +13,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    thread::Scope,
+    thread::{self, Scope},
 };
 
 /// The value of the round that stops every task.
@@ -22,36 +22,36 @@ const STOPPED: usize = usize::MAX;
 /// The final passes beyond one for each thread, so that none is idle while the checker reads a segment.
 const SPARE_SEGMENT_COUNT: usize = 4;
 
-struct FinalPass {
+struct FinalTask {
     round: usize,
     index: usize,
     start: Start,
 }
 
-enum Report {
+enum Report<T> {
     Draft { index: usize, end: NodeStates },
-    FinalPass { round: usize, index: usize, result: Result<Box<Segment>> },
+    FinalPass { round: usize, index: usize, result: Result<Box<Segment<T>>> },
     Panic,
 }
 
 /// Keeps the dispatcher from waiting forever for a thread that has panicked.
-struct PanicGuard(Sender<Report>);
+struct PanicGuard<T>(Sender<Report<T>>);
 
-impl Drop for PanicGuard {
+impl<T> Drop for PanicGuard<T> {
     fn drop(&mut self) {
-        if std::thread::panicking() {
+        if thread::panicking() {
             _ = self.0.send(Report::Panic);
         }
     }
 }
 
-pub struct Dispatcher<'a> {
+pub struct Dispatcher<'a, T> {
     simulator: &'a Simulator<'a>,
     /// Counts the rejections. Each cancels the final passes of the round before.
     round: Arc<AtomicUsize>,
     draft_tasks: Sender<(Range<usize>, SharedChain)>,
-    final_tasks: Sender<FinalPass>,
-    reports: Receiver<Report>,
+    final_tasks: Sender<FinalTask>,
+    reports: Receiver<Report<T>>,
     unstarted_drafts: VecDeque<Range<usize>>,
     forecast: Forecast,
     /// The end of each drafted segment that has not been accepted.
@@ -60,20 +60,28 @@ pub struct Dispatcher<'a> {
     started: Range<usize>,
     /// The chain at the start of the last of them.
     chain: SharedChain,
-    finished: BTreeMap<usize, Segment>,
+    finished: BTreeMap<usize, Segment<T>>,
 }
 
-impl<'a> Dispatcher<'a> {
+impl<'a, T: Send + 'a> Dispatcher<'a, T> {
     /// Starts the threads, which end when the result is dropped.
-    pub fn new(scope: &'a Scope<'a, '_>, simulator: &'a Simulator<'a>) -> Dispatcher<'a> {
+    pub fn new(scope: &'a Scope<'a, '_>, simulator: &'a Simulator<'a>, final_pass: &'a FinalPass<T>) -> Self {
         let ((draft_tasks, draft_receiver), (final_tasks, final_receiver)) = (unbounded(), unbounded());
         let (round, (report_sender, reports)) = (Arc::new(AtomicUsize::new(0)), unbounded());
         for _ in 0..simulator.plan.thread_count {
             let (round, guard) = (round.clone(), PanicGuard(report_sender.clone()));
             let (draft_receiver, final_receiver) = (draft_receiver.clone(), final_receiver.clone());
-            scope.spawn(move || {
-                run_tasks(&simulator.clone_for_thread(), &round, &draft_receiver, &final_receiver, &guard.0)
+            let thread = thread::Builder::new().name("segments".into());
+            let result = thread.spawn_scoped(scope, move || {
+                run_tasks(
+                    (&simulator.clone_for_thread(), final_pass),
+                    &round,
+                    &draft_receiver,
+                    &final_receiver,
+                    &guard.0,
+                )
             });
+            result.expect("cannot start a thread for segments");
         }
         Dispatcher {
             simulator,
@@ -91,7 +99,7 @@ impl<'a> Dispatcher<'a> {
     }
 
     /// Returns a final pass over the segment `index`, whose true start is `nodes`. It may have begun from a wrong guess.
-    pub fn wait_for_segment(&mut self, index: usize, nodes: &Option<Arc<NodeStates>>) -> Result<Segment> {
+    pub fn wait_for_segment(&mut self, index: usize, nodes: &Option<Arc<NodeStates>>) -> Result<Segment<T>> {
         self.drafts = self.drafts.split_off(&index.saturating_sub(1));
         // The first segment has no draft from which the second could start.
         if self.started == (0..0) || index == 1 {
@@ -119,7 +127,7 @@ impl<'a> Dispatcher<'a> {
         self.finished.clear();
     }
 
-    fn add_report(&mut self, report: Report) -> Result<()> {
+    fn add_report(&mut self, report: Report<T>) -> Result<()> {
         match report {
             Report::Draft { index, end } => drop(self.drafts.insert(index, Arc::new(end))),
             Report::FinalPass { round, index, result } if round == self.round.load(Ordering::Relaxed) => {
@@ -153,7 +161,7 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn start_final_pass(&mut self, start: Start) {
-        _ = self.final_tasks.send(FinalPass {
+        _ = self.final_tasks.send(FinalTask {
             round: self.round.load(Ordering::Relaxed),
             index: self.started.end,
             start,
@@ -162,25 +170,26 @@ impl<'a> Dispatcher<'a> {
     }
 }
 
-impl Drop for Dispatcher<'_> {
+impl<T> Drop for Dispatcher<'_, T> {
     fn drop(&mut self) {
         self.round.store(STOPPED, Ordering::Relaxed);
     }
 }
 
-fn run_tasks(
-    simulator: &Simulator,
+fn run_tasks<T>(
+    (simulator, final_pass): (&Simulator, &FinalPass<T>),
     current_round: &AtomicUsize,
     drafts: &Receiver<(Range<usize>, SharedChain)>,
-    final_passes: &Receiver<FinalPass>,
-    reports: &Sender<Report>,
+    final_passes: &Receiver<FinalTask>,
+    reports: &Sender<Report<T>>,
 ) {
     let get_round = || current_round.load(Ordering::Relaxed);
     while get_round() != STOPPED {
         select_biased! {
             recv(final_passes) -> task => {
-                let Ok(FinalPass { round, index, start }) = task else { return };
-                if let Some(result) = simulator.run_final_pass(index, start, || get_round() != round).transpose() {
+                let Ok(FinalTask { round, index, start }) = task else { return };
+                let result = simulator.run_final_pass(index, start, final_pass, || get_round() != round);
+                if let Some(result) = result.transpose() {
                     _ = reports.send(Report::FinalPass { round, index, result: result.map(Box::new) });
                 }
             }

@@ -31,7 +31,7 @@ pub struct Renamer {
 
 impl Renamer {
     pub fn new(setup: Setup) -> Renamer {
-        Renamer { backend: ModelledBackend::new(setup.model.config.clone()), setup }
+        Renamer { backend: ModelledBackend::new_with_mode(setup.model.config.clone(), setup.is_symbolic), setup }
     }
 
     /// Appends the blocks of `draft` that follow the tip of `chain`, with the ids that they have there.

@@ -4,25 +4,15 @@ use super::{
     plan::{SegmentPlan, WARM_UP_SLOT_COUNT},
     renaming::Renamer,
 };
-use crate::{
-    archive::SharedChain,
-    error::Result,
-    node_states::NodeStates,
-    reporting::{ReadSchedule, find_audit_start, report_slots},
-    setup::Setup,
-    worker::Worker,
-};
-use slotsim_results::{AuditStart, EventCollector, Report};
-use slotsim_scenario::Scenario;
+use crate::{archive::SharedChain, error::Result, node_states::NodeStates, setup::Setup, worker::Worker};
+use slotsim_results::EventCollector;
 use slotsim_state::Rewriter;
 use slotsim_types::Slot;
-use std::{
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::{ops::Range, sync::Arc};
+
+/// Runs some slots on a worker that has all nodes. It returns `None` as soon as its last argument tells that it is cancelled.
+pub type FinalPass<'a, T> =
+    dyn Fn(&Simulator, &mut Worker, Range<Slot>, &dyn Fn() -> bool) -> Result<Option<T>> + Sync + 'a;
 
 /// Where the final pass over a segment starts.
 pub enum Start {
@@ -33,13 +23,10 @@ pub enum Start {
 }
 
 /// The result of the final pass.
-pub struct Segment {
+pub struct Segment<T> {
     /// `None` if the start was known.
     pub guessed_start: Option<NodeStates>,
-    pub report: Report,
-    /// That of the slots after the segment.
-    pub audit_start: Option<AuditStart>,
-    pub event_count: u64,
+    pub output: T,
     pub end: NodeStates,
 }
 
@@ -49,21 +36,22 @@ pub struct Simulator<'a> {
     draft_setup: Setup,
     pub plan: &'a SegmentPlan,
     pub renamer: Renamer,
-    interrupt: Option<&'a AtomicBool>,
+    pub is_interrupted: &'a (dyn Fn() -> bool + Sync),
 }
 
 impl<'a> Simulator<'a> {
-    /// `scenario` is that of a [`Setup`].
-    pub fn new(scenario: &Scenario, plan: &'a SegmentPlan, interrupt: Option<&'a AtomicBool>) -> Simulator<'a> {
-        let scenario = &scenario.with_own_fault_cache();
-        let [setup, draft_setup] = [Setup::new_modelled(scenario, false), Setup::new_without_records(scenario, false)]
-            .map(|setup| setup.expect("the run has a setup of this scenario"));
-        Simulator { renamer: Renamer::new(setup.clone()), setup, draft_setup, plan, interrupt }
+    /// `setup` has a modelled backend.
+    pub fn new(setup: &Setup, plan: &'a SegmentPlan, is_interrupted: &'a (dyn Fn() -> bool + Sync)) -> Simulator<'a> {
+        let scenario = &setup.scenario.with_own_fault_cache();
+        let [setup, draft_setup] = [Setup::new_modelled, Setup::new_without_records].map(|create_setup| {
+            create_setup(scenario, setup.is_symbolic).expect("the run has a setup of this scenario")
+        });
+        Simulator { renamer: Renamer::new(setup.clone()), setup, draft_setup, plan, is_interrupted }
     }
 
     /// Returns an equal simulator with caches of its own.
     pub fn clone_for_thread(&self) -> Simulator<'a> {
-        Simulator::new(&self.setup.scenario, self.plan, self.interrupt)
+        Simulator::new(&self.setup, self.plan, self.is_interrupted)
     }
 
     /// Returns the slot at which the draft that begins with `segment` boots its nodes. Its first block is that of an expiry.
@@ -98,7 +86,7 @@ impl<'a> Simulator<'a> {
 
     /// Returns whether the block of `slot` is proven in a run that boots two slots earlier, if that run decides it in time.
     pub fn simulate_outcome(&self, slot: Slot) -> Option<bool> {
-        if self.interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed)) {
+        if (self.is_interrupted)() {
             return None;
         }
         let mut worker = self.boot_worker(&self.draft_setup, slot - 2);
@@ -107,12 +95,13 @@ impl<'a> Simulator<'a> {
     }
 
     /// Returns `None` if it is cancelled.
-    pub fn run_final_pass(
+    pub fn run_final_pass<T>(
         &self,
         segment: usize,
         start: Start,
+        final_pass: &FinalPass<T>,
         is_cancelled: impl Fn() -> bool,
-    ) -> Result<Option<Segment>> {
+    ) -> Result<Option<Segment<T>>> {
         let Range { start: first_slot, end: end_slot } = self.plan.get_slots(segment);
         let (mut worker, guessed_start) = match start {
             _ if is_cancelled() => return Ok(None),
@@ -123,15 +112,8 @@ impl<'a> Simulator<'a> {
                 (self.load_worker(&nodes, None)?, Some(nodes))
             }
         };
-        let (setup, placement, slots) = (&self.setup, &self.plan.placement, first_slot..end_slot);
-        let report = report_slots(setup, placement, &mut worker, slots, ReadSchedule::EachSlot, is_cancelled)?;
-        Ok(report.map(|report| Segment {
-            guessed_start,
-            report,
-            audit_start: find_audit_start(setup, &worker),
-            event_count: worker.event_count,
-            end: self.save_nodes(&mut worker, end_slot),
-        }))
+        let output = final_pass(self, &mut worker, first_slot..end_slot, &is_cancelled)?;
+        Ok(output.map(|output| Segment { guessed_start, output, end: self.save_nodes(&mut worker, end_slot) }))
     }
 
     fn rename_draft(&self, draft: &NodeStates, chain: SharedChain) -> Result<NodeStates> {
@@ -142,7 +124,7 @@ impl<'a> Simulator<'a> {
         Ok(self.save_nodes(&mut worker, slot))
     }
 
-    fn create_collector(&self) -> EventCollector {
+    pub fn create_collector(&self) -> EventCollector {
         EventCollector::new(self.setup.model.config.clone(), None, Slot::GENESIS)
     }
 
@@ -162,7 +144,7 @@ impl<'a> Simulator<'a> {
         Ok(worker)
     }
 
-    fn save_nodes(&self, worker: &mut Worker, next_slot: Slot) -> NodeStates {
+    pub fn save_nodes(&self, worker: &mut Worker, next_slot: Slot) -> NodeStates {
         NodeStates::save_from(std::slice::from_mut(worker), &self.plan.placement, next_slot)
     }
 }
