@@ -16,6 +16,9 @@ use std::ops::Range;
 /// After the scenario's last slot, the plan ends if a boundary has moved by this many slots.
 const MAX_FINAL_DELAY_SLOTS: u64 = 64;
 
+/// Without a boundary, the nodes are inspected this often, so that the preimages do not accumulate. A standard slot has 0.3 MB of them.
+const MAX_PREIMAGE_AGE_SLOTS: u64 = 384;
+
 /// A slot at which a boundary was due and is impossible.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SkippedSlot {
@@ -44,7 +47,9 @@ pub struct StepCompiler<'a> {
     /// Those of the previous report.
     slot: Slot,
     chain: ChainEntries,
-    /// The roots that a program can load: those of the stored states that precede this plan, and the previous `tip_root`.
+    /// That of the latest [`StepCompiler::inspect_nodes`].
+    inspected_slot: Slot,
+    /// A program can load the stored states up to this slot, which precede this plan, and the state with `tip_root`.
     initial_state_slot: Slot,
     tip_root: Option<Digest>,
     /// That of the latest stored state.
@@ -63,6 +68,7 @@ impl<'a> StepCompiler<'a> {
             final_slot,
             slot: start.map_or(Slot::GENESIS, SavedCluster::get_slot),
             chain: start.map(|start| start.get_chain().clone()).unwrap_or_default(),
+            inspected_slot: Slot::GENESIS,
             initial_state_slot: state_slot,
             tip_root: None,
             state_slot,
@@ -75,16 +81,13 @@ impl<'a> StepCompiler<'a> {
         StateReport { cluster, preimages, is_desired }: StateReport,
     ) -> Result<CompiledStep> {
         let slot = cluster.get_slot();
-        self.tables.preimages = preimages;
+        self.tables.preimages.extend(preimages);
         self.due_slot = self.due_slot.or(is_desired.then_some(slot));
         let mut step = self.compile_chain(&cluster)?;
-        // This also discards the definitions that no node refers to any more.
-        let mut compiler = Compiler::new(&self.tables);
-        compiler.add_cluster(self.engine, &cluster)?;
-        let Compilation { mut definitions, failure, .. } =
-            compiler.finish(|root| self.tables.stored_states.contains_key(root));
-        definitions.retain(|key, _| !self.tables.chain_definitions.contains_key(key));
-        (self.tables.node_definitions, self.tables.preimages) = (definitions, Vec::new());
+        if self.due_slot.is_none() && slot < self.inspected_slot + MAX_PREIMAGE_AGE_SLOTS {
+            return Ok(step);
+        }
+        let failure = self.inspect_nodes(&cluster)?;
         match (self.due_slot, failure) {
             (None, _) => {}
             (Some(_), None) => {
@@ -96,6 +99,18 @@ impl<'a> StepCompiler<'a> {
             (Some(_), Some(reason)) => step.skipped = Some(SkippedSlot { slot, reason }),
         }
         Ok(step)
+    }
+
+    /// Keeps only the definitions that the nodes of `cluster` depend on. Returns why they cannot be converted, if so.
+    fn inspect_nodes(&mut self, cluster: &SavedCluster) -> Result<Option<String>> {
+        let mut compiler = Compiler::new(&self.tables);
+        compiler.add_cluster(self.engine, cluster)?;
+        let Compilation { mut definitions, failure, .. } =
+            compiler.finish(|root| self.tables.stored_states.contains_key(root));
+        definitions.retain(|key, _| !self.tables.chain_definitions.contains_key(key));
+        (self.tables.node_definitions, self.tables.preimages) = (definitions, Vec::new());
+        self.inspected_slot = cluster.get_slot();
+        Ok(failure)
     }
 
     fn compile_chain(&mut self, cluster: &SavedCluster) -> Result<CompiledStep> {

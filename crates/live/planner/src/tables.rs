@@ -23,6 +23,7 @@ pub struct Tables {
     pub stored_states: FxHashMap<Digest, Slot>,
     /// What the nodes of the previous state depend on, beside the chain.
     pub node_definitions: Definitions,
+    /// Oldest first.
     pub preimages: Vec<Preimages>,
     pub genesis_root: Digest,
 }
@@ -51,7 +52,7 @@ impl Tables {
         if let Some(definition) = self.chain_definitions.get(key).or_else(|| self.node_definitions.get(key)) {
             return Ok(definition.clone());
         }
-        let preimage = self.preimages.iter().find_map(|preimages| preimages.get(&key.0));
+        let preimage = self.preimages.iter().rev().find_map(|preimages| preimages.get(&key.0));
         let input = &mut &preimage.ok_or_else(|| io::Error::other(format!("the value {key} has no preimage")))?[..];
         let domain = String::deserialize(input)?;
         Ok(match &*domain {

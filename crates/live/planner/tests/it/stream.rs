@@ -78,3 +78,22 @@ fn plan_stays_a_few_steps_ahead_of_its_consumer_and_ends_at_an_interrupt() {
     result.unwrap();
     assert!((20..=27).contains(&last_slot));
 }
+
+/// The payloads are shorter than a transfer, so that 8,400 slots need no execution.
+#[test]
+#[ignore = "takes about 20 s of CPU time"]
+fn plan_in_parallel_segments_equals_a_sequential_one() {
+    let assignments = ["validators.count=4", "builders.count=3", "payload.size=100B"].map(String::from).into();
+    let overrides = Overrides { assignments, slots: Some(8400), seed: None };
+    let scenario = parse_scenario(slotsim_scenario::find_builtin_scenario("standard").unwrap().text, &overrides);
+    // The segments end at slots 56, 184 and so on, and the last one at slot 8376.
+    let (inputs, slots) = (create_inputs(&scenario, 1), [20, 184, 185, 310, 4000, 8376, 8409].map(Slot));
+    let digests = [1, 8].map(|thread_count| {
+        let mut plan = Plan::default();
+        plan.extend(&inputs, &slots, thread_count);
+        let is_parallel = plan.pieces.iter().any(|piece| piece.get_slots().end == Slot(56));
+        assert_eq!((is_parallel, &plan.skipped), (thread_count == 8, &vec![]));
+        Vec::from_iter((0..slots.len()).map(|index| plan.compute_digest(&inputs, index)))
+    });
+    assert!(digests[0] == digests[1]);
+}
