@@ -103,7 +103,7 @@ impl ModelledBackend {
     }
 
     fn is_modelled_fragment(&self, fragment: &Fragment) -> bool {
-        let is_tag = |data: &Blob| self.is_symbolic && FragmentKind::is_tag(data);
+        let is_tag = |data: &Blob| self.is_symbolic && FragmentKind::find_by_tag(data).is_some();
         (fragment.data.0.is_empty() || is_tag(&fragment.data))
             && fragment.payload.length <= self.config.get_max_coded_bytes()
     }
@@ -205,7 +205,7 @@ impl Backend for ModelledBackend {
     fn miscode_payload(&self, payload: &Payload) -> Arc<dyn EncodedPayload> {
         let mut id = payload.id;
         *id.commitment.0.last_chunk_mut().expect("a digest is longer than the suffix") = *MISCODED_SUFFIX;
-        add_preimage(id.commitment.0, "slotsim/modelled/miscoded", &payload.id.commitment);
+        add_preimage(id.commitment.0, "slotsim/modelled/miscoded", || payload.id.commitment);
         self.create_payload(id)
     }
 
@@ -273,7 +273,11 @@ struct ModelledPayload {
 
 impl ModelledPayload {
     fn create_fragment(&self, kind: FragmentKind, index: u32) -> Fragment {
-        Fragment { payload: self.id, index, data: if self.is_symbolic { kind.get_tag() } else { Blob::default() } }
+        Fragment {
+            payload: self.id,
+            index,
+            data: if self.is_symbolic { Blob(Bytes::from_static(kind.get_tag())) } else { Blob::default() },
+        }
     }
 }
 

@@ -103,7 +103,7 @@ impl<'a> ChainHashes<'a> {
 
 /// A node reads the prevote certificate of a block from its child's header, and that of its tip from its working set.
 fn hash_entry(CommittedBlock { block, prevote_certificate: _, vote_certificate }: &CommittedBlock) -> Digest {
-    Digest::compute("slotsim/chain-entry", &(block.get_id(), block.bid.signature, block.signature, vote_certificate))
+    Digest::compute("slotsim/chain-entry", &(block, vote_certificate))
 }
 
 fn combine_hashes(left: Digest, right: Digest) -> Digest {

@@ -182,6 +182,8 @@ impl<'a> Compiler<'a> {
 
     fn add_field(&mut self, field: Field) {
         match field {
+            // A repair lists every old payload in every emptied node.
+            Field::Digest(digest) if self.tables.evaluated_keys.contains(digest) => {}
             Field::Digest(digest) => self.keys.push(*digest),
             Field::Prefix(prefix) => self.keys.push(Digest::from_short_prefix(*prefix)),
             Field::Signature(signature) => {

@@ -38,7 +38,7 @@ pub fn derive_proof_commitment(block_id: Digest, system_index: u8) -> Digest {
     let mut commitment = block_id;
     if system_index > 0 {
         commitment.0[0] ^= system_index;
-        add_preimage(commitment.0, "slotsim/proof-message", &(block_id, system_index));
+        add_preimage(commitment.0, "slotsim/proof-message", || (block_id, system_index));
     }
     commitment
 }

@@ -1,6 +1,6 @@
 //! BLAKE3 digests, and values that cache their digest.
 
-use crate::preimage::{add_encoded_preimage, encode_preimage};
+use crate::preimage::{add_encoded_preimage, add_preimage, encode_preimage};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
@@ -23,7 +23,7 @@ impl Digest {
     /// Returns the first four bytes as an integer, by which a timer names a payload.
     pub fn derive_short_prefix(&self) -> u32 {
         let prefix = self.get_prefix() as u32;
-        add_encoded_preimage(Digest::from_short_prefix(prefix).0, || encode_preimage("slotsim/prefix", self));
+        add_preimage(Digest::from_short_prefix(prefix).0, "slotsim/prefix", || self);
         prefix
     }
 

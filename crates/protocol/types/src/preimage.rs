@@ -19,11 +19,11 @@ pub fn record_preimages<T>(preimages: &mut Preimages, run: impl FnOnce() -> T) -
     result
 }
 
-/// States that the value named `key` follows from `input`. Code that derives a value of a node's state from a digest, other than
+/// States that the value named `key` follows from the result of `get_input`. Code that derives a value of a node's state from a digest, other than
 /// by [`crate::Digest::compute`], must call it. It does nothing outside [`record_preimages`].
 #[inline]
-pub fn add_preimage(key: [u8; 32], domain: &str, input: &impl BorshSerialize) {
-    add_encoded_preimage(key, || encode_preimage(domain, input));
+pub fn add_preimage<T: BorshSerialize>(key: [u8; 32], domain: &str, get_input: impl FnOnce() -> T) {
+    add_encoded_preimage(key, || encode_preimage(domain, &get_input()));
 }
 
 pub(crate) fn encode_preimage(domain: &str, input: &impl BorshSerialize) -> Vec<u8> {

@@ -5,7 +5,6 @@
 
 use super::{ModelledBackend, SignatureSums};
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use slotsim_types::{Blob, BlsSignature, Digest, NodeId, Signature, SigningDomain, Statement, add_preimage};
 
 /// The domain of a [`Statement`], whose key is a result of [`get_statement_key`].
@@ -36,24 +35,24 @@ impl FragmentKind {
     const ALL: [FragmentKind; 3] = [FragmentKind::Shard, FragmentKind::Chunk, FragmentKind::ShardRange];
 
     /// A shard has no data, so that the parts of a shard need no tag.
-    pub(super) fn get_tag(self) -> Blob {
-        Blob(Bytes::from_static(match self {
+    pub(super) fn get_tag(self) -> &'static [u8] {
+        match self {
             FragmentKind::Shard => b"",
             FragmentKind::Chunk => b"c",
             FragmentKind::ShardRange => b"r",
-        }))
+        }
     }
 
-    pub(super) fn is_tag(data: &Blob) -> bool {
-        FragmentKind::ALL.into_iter().any(|kind| kind.get_tag() == *data)
+    #[inline]
+    pub(super) fn find_by_tag(data: &Blob) -> Option<FragmentKind> {
+        FragmentKind::ALL.into_iter().find(|kind| kind.get_tag() == &data.0[..])
     }
 
     /// Returns the kind of the symbolic fragment with `data`, and whether a fault has corrupted it.
     pub fn decode(data: &Blob) -> Option<(FragmentKind, bool)> {
-        let find_kind =
-            |change: fn(&Blob) -> Blob| FragmentKind::ALL.into_iter().find(|it| change(&it.get_tag()) == *data);
-        let intact = find_kind(Blob::clone).map(|kind| (kind, false));
-        intact.or_else(|| find_kind(Blob::corrupt_last_byte).map(|kind| (kind, true)))
+        let is_corrupt_tag = |kind: &FragmentKind| Blob(kind.get_tag().into()).corrupt_last_byte() == *data;
+        let intact = FragmentKind::find_by_tag(data).map(|kind| (kind, false));
+        intact.or_else(|| FragmentKind::ALL.into_iter().find(is_corrupt_tag).map(|kind| (kind, true)))
     }
 }
 
@@ -80,7 +79,7 @@ pub(super) fn describe_signature(signature: &mut Signature, input: (NodeId, Sign
 }
 
 pub(super) fn add_statement(tag: u64, statement: &Statement) {
-    add_preimage(get_statement_key(tag).0, STATEMENT_DOMAIN, statement);
+    add_preimage(get_statement_key(tag).0, STATEMENT_DOMAIN, || statement);
 }
 
 impl ModelledBackend {
@@ -96,6 +95,10 @@ impl ModelledBackend {
     #[cold]
     pub(super) fn add_sum(&self, sum: &BlsSignature, signatures: &[BlsSignature]) {
         let Some(key) = get_sum_key(sum).filter(|_| signatures.len() > 1) else { return };
+        add_preimage(key.0, SUM_DOMAIN, || self.list_parts(signatures));
+    }
+
+    fn list_parts(&self, signatures: &[BlsSignature]) -> SignatureParts {
         let mut parts = SignatureParts::default();
         for signature in signatures {
             match self.find_signer(signature) {
@@ -103,6 +106,6 @@ impl ModelledBackend {
                 None => parts.sums.push(*signature),
             }
         }
-        add_preimage(key.0, SUM_DOMAIN, &parts);
+        parts
     }
 }
