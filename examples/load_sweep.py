@@ -72,7 +72,8 @@ def main() -> None:
     if slots.empty:
         print("No run has a slots.parquet with rows; `--keep summary` removes that file.")
     else:
-        print(slots.groupby([*keys, "reason"]).size().unstack(fill_value=0).to_string())
+        counts = slots.groupby([*keys, "reason"]).size()
+        print((counts.unstack(fill_value=0) if keys else counts).to_string())
 
 
 if __name__ == "__main__":

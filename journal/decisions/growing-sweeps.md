@@ -34,7 +34,8 @@ Every rule starts with 3 seeds. The first four rows have 12,000 trials a cell, a
 | 1.25 times the prediction plus 8 (chosen) | 94.7%, 14 | 94.7%, 22 | 94.5%, 40 | 94.9%, 193 |
 | 1.5 times the prediction plus 8 | 94.4%, 14 | 94.6%, 23 | 94.7%, 45 | 95.1%, 232 |
 
-The chosen rule stays up to 0.6 points below 95%, and larger margins do not remove that. `tests/it/growth.rs` measures it with the product's intervals, also for rates.
+The chosen rule stays up to 0.6 points below 95%, and larger margins do not remove that. With the product's intervals and 4,000 trials, it covers
+94.3 to 95.0% for figures, and 94.7 to 96.7% for rates (`crates/study/sweep/tests/it/growth.rs`).
 
 The counts depend only on the results. A repeated command passes through the same counts without executing a run, and the tasks of an array agree without a coordinator.
 They wait for each other at each count, because a task that left would be missing from the later, larger steps.
