@@ -114,6 +114,11 @@ impl<'a> GuidingRun<'a> {
         self.setup.model.config.get_slot_start(self.next_slot)
     }
 
+    /// Returns whether a node may have rejected a signature since the previous call.
+    pub fn take_rejection_flag(&self) -> bool {
+        self.setup.modelled_backend.as_ref().is_none_or(|backend| backend.take_rejection_flag())
+    }
+
     pub fn get_order(&self, node: NodeId) -> &NodeOrder {
         let location = self.placement.locations[node.as_usize()];
         &self.orders[location.get_worker() as usize][location.get_node_index() as usize]

@@ -25,6 +25,8 @@ pub struct Setup {
     pub node_wrapper: Option<NodeWrapper>,
     /// See [`slotsim_backend::symbolic`].
     pub is_symbolic: bool,
+    /// The backend of a result of [`Setup::new_modelled`].
+    pub modelled_backend: Option<Arc<ModelledBackend>>,
 }
 
 impl Setup {
@@ -38,7 +40,11 @@ impl Setup {
     pub fn new_modelled(scenario: &Scenario, is_symbolic: bool) -> Result<Setup> {
         let config = create_config(scenario)?;
         let backend = Arc::new(ModelledBackend::new_with_mode(config.clone(), is_symbolic));
-        Ok(Setup { is_symbolic, ..Setup::from_backend(scenario, config, backend)? })
+        Ok(Setup {
+            is_symbolic,
+            modelled_backend: Some(backend.clone()),
+            ..Setup::from_backend(scenario, config, backend)?
+        })
     }
 
     /// Returns a setup whose nodes can start from genesis in any slot at the same cost.
@@ -61,6 +67,7 @@ impl Setup {
             shared_faults,
             node_wrapper: None,
             is_symbolic: false,
+            modelled_backend: None,
         })
     }
 

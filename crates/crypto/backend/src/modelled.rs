@@ -14,6 +14,7 @@ use slotsim_types::{
     StatementKind, Transfer, VerificationHint, View, add_preimage, mix_bits,
 };
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use symbolic::FragmentKind;
 
 /// Ends the commitment of a payload whose shards are not its encoding.
@@ -31,6 +32,8 @@ pub struct ModelledBackend {
     word_weights: Vec<u64>,
     /// See [`symbolic`].
     is_symbolic: bool,
+    /// See [`ModelledBackend::take_rejection_flag`].
+    has_rejected: AtomicBool,
 }
 
 /// A modelled BLS signature. Both fields of a combined signature are the sums of those of its parts.
@@ -76,7 +79,20 @@ impl ModelledBackend {
         let chain_key = compute_checksum(0, &config.chain_id);
         let word_indices = 0..u64::from(config.validator_count.div_ceil(64));
         let word_weights = word_indices.map(|word_index| mix_bits(chain_key ^ word_index) | 1).collect();
-        ModelledBackend { config, chain_key, word_weights, is_symbolic }
+        ModelledBackend { config, chain_key, word_weights, is_symbolic, has_rejected: AtomicBool::new(false) }
+    }
+
+    /// Returns whether, since the previous call, a check has failed that [`crate::RealBackend::set_deferral`] can defer.
+    pub fn take_rejection_flag(&self) -> bool {
+        self.has_rejected.swap(false, Ordering::Relaxed)
+    }
+
+    #[inline]
+    fn record_verdict(&self, is_valid: bool) -> bool {
+        if !is_valid {
+            self.has_rejected.store(true, Ordering::Relaxed);
+        }
+        is_valid
     }
 
     /// Returns an odd checksum of `statement`, so that its multiples differ for every signer count.
@@ -126,7 +142,9 @@ impl Backend for ModelledBackend {
     }
 
     fn verify(&self, signer: NodeId, domain: SigningDomain, digest: &Digest, signature: &Signature) -> bool {
-        signer.as_usize() < self.config.get_node_count() && self.sign(signer, domain, digest) == *signature
+        self.record_verdict(
+            signer.as_usize() < self.config.get_node_count() && self.sign(signer, domain, digest) == *signature,
+        )
     }
 
     fn sign_statement(&self, signer: NodeId, statement: &Statement) -> BlsSignature {
@@ -170,7 +188,7 @@ impl Backend for ModelledBackend {
     }
 
     fn verify_with_hint(&self, aggregate: &Aggregate, hint: &VerificationHint) -> bool {
-        *hint == self.compute_hint(aggregate) && self.verify_aggregate(aggregate)
+        self.record_verdict(*hint == self.compute_hint(aggregate) && self.verify_aggregate(aggregate))
     }
 
     fn verify_chunk(&self, chunk: &Fragment) -> bool {

@@ -89,6 +89,54 @@ pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
     dispatch!(multiply_g1(point, scalar))
 }
 
+/// Returns (`randomizer[0]` + `randomizer[1]` * z^2) * `point`, in a quarter of the time of [`multiply_g1`]. `point` must be in G1.
+/// Different randomizers give different factors modulo the order of G1.
+pub fn multiply_by_randomizer(point: &blst_p1, randomizer: [u32; 2]) -> blst_p1 {
+    dispatch!(multiply_by_randomizer(point, randomizer))
+}
+
+/// The lines of a point of G2 that many pairings use: 13 to 17 kB.
+pub struct FixedKey {
+    lines: Vec<portable::ScaledLine>,
+    /// Used instead of `lines` if the CPU supports it.
+    #[cfg(target_arch = "x86_64")]
+    ifma_lines: Vec<ifma::ScaledLine>,
+}
+
+impl FixedKey {
+    /// Returns `None` for infinity, and for a negligible share of the other points.
+    pub fn new(point: &blst_p2_affine) -> Option<FixedKey> {
+        let lines = portable::compute_scaled_lines(point)?;
+        #[cfg(target_arch = "x86_64")]
+        if ifma::is_supported() {
+            // SAFETY: the CPU has every target feature that `ifma` enables.
+            return Some(FixedKey { lines: Vec::new(), ifma_lines: unsafe { ifma::convert_lines(&lines) } });
+        }
+        Some(FixedKey {
+            lines: lines.into(),
+            #[cfg(target_arch = "x86_64")]
+            ifma_lines: Vec::new(),
+        })
+    }
+}
+
+/// Returns whether the product of the pairings of `pairs` is 1. Their points must be in G1.
+pub fn is_fixed_product_one(pairs: &[(blst_p1_affine, &FixedKey)]) -> bool {
+    let product = apply_final_exponentiation(&compute_fixed_product(pairs));
+    // SAFETY: the pointer comes from a reference.
+    unsafe { blst::blst_fp12_is_one(&product) }
+}
+
+fn compute_fixed_product(pairs: &[(blst_p1_affine, &FixedKey)]) -> blst_fp12 {
+    #[cfg(target_arch = "x86_64")]
+    if ifma::is_supported() {
+        let pairs = Vec::from_iter(pairs.iter().map(|(point, key)| (*point, &*key.ifma_lines)));
+        // SAFETY: the CPU has every target feature that `ifma` enables.
+        return unsafe { ifma::compute_fixed_product(&pairs) };
+    }
+    portable::compute_fixed_product(&Vec::from_iter(pairs.iter().map(|(point, key)| (*point, &*key.lines))))
+}
+
 /// Returns the sum of `points`, which must be on the curve of G2 or infinity.
 pub fn sum_g2(points: &[&blst_p2_affine]) -> blst_p2 {
     dispatch!(sum_g2(points))

@@ -39,3 +39,8 @@ pub fn iter_scalar_digits(scalar: &blst_scalar) -> impl Iterator<Item = [i8; 2]>
     let [low, high] = split_scalar(scalar).map(compute_digits);
     low.into_iter().zip(high).rev().map(Into::into)
 }
+
+/// Iterates over the bits of both halves of `randomizer`, highest first. A digit is the first half's bit plus twice the second's.
+pub fn iter_randomizer_digits([low, high]: [u32; 2]) -> impl Iterator<Item = usize> {
+    (0..u32::BITS).rev().map(move |bit| ((low >> bit & 1) + 2 * (high >> bit & 1)) as usize)
+}

@@ -194,3 +194,50 @@ fn sum_equals_that_of_blst_with_equal_opposite_and_infinite_points() {
         }
     }
 }
+
+#[test]
+fn fixed_product_equals_that_of_blst_for_any_number_of_pairs() {
+    let mut rng = Rng::with_seed(11);
+    let draw_key = |_| {
+        let key = call_blst!(blst_sk_to_pk_in_g2(&draw_scalar(&mut rng)));
+        call_blst!(blst_p2_to_affine(&key))
+    };
+    let keys: Vec<blst_p2_affine> = (0..131).map(draw_key).collect();
+    let points = Vec::from_iter(keys.iter().map(|_| convert_to_affine(&draw_g1_point(&mut rng))));
+    let fixed_keys = Vec::from_iter(keys.iter().map(|key| FixedKey::new(key).unwrap()));
+    let lines = Vec::from_iter(keys.iter().map(|key| portable::compute_scaled_lines(key).unwrap()));
+    for count in [1, 2, 3, 34, 64, 65, 131] {
+        let mut expected = blst_fp12::miller_loop_n(&keys[..count], &points[..count]).final_exp();
+        // SAFETY: the pointer comes from a reference. blst's loop is for z, and ours is for -z.
+        unsafe { blst::blst_fp12_conjugate(&mut expected) };
+        let pairs = Vec::from_iter(points.iter().copied().zip(&fixed_keys).take(count));
+        let portable_pairs = Vec::from_iter(points.iter().copied().zip(lines.iter().map(|it| &it[..])).take(count));
+        for product in [compute_fixed_product(&pairs), portable::compute_fixed_product(&portable_pairs)] {
+            assert_eq!(apply_final_exponentiation(&product), expected, "{count} pairs");
+        }
+        assert!(!is_fixed_product_one(&pairs));
+    }
+    let negated_point = blst_p1_affine { y: call_blst!(blst_fp_cneg(&points[0].y, true)), ..points[0] };
+    let pairs = [points[0], blst_p1_affine::default(), negated_point].map(|point| (point, &fixed_keys[0]));
+    assert!(is_fixed_product_one(&pairs));
+    assert!(FixedKey::new(&blst_p2_affine::default()).is_none());
+}
+
+#[test]
+fn randomizer_multiplies_as_its_scalar_does_in_blst() {
+    const PARAMETER_SQUARE: u128 = 0xd201_0000_0001_0000u128.pow(2);
+    let mut rng = Rng::with_seed(12);
+    let drawn_randomizers = [(); 30].map(|()| [rng.u32(..), rng.u32(..)]);
+    for [low, high] in [[0, 0], [1, 0], [0, 1], [u32::MAX; 2]].into_iter().chain(drawn_randomizers) {
+        for point in [draw_g1_point(&mut rng), blst_p1::default()] {
+            let multiply = |point: &blst_p1, factor: u128| -> blst_p1 {
+                call_blst!(blst_p1_mult(point, factor.to_le_bytes().as_ptr(), 128))
+            };
+            let high_part = multiply(&multiply(&point, PARAMETER_SQUARE), high.into());
+            let expected = call_blst!(blst_p1_add_or_double(&multiply(&point, low.into()), &high_part));
+            for multiply in [multiply_by_randomizer, portable::multiply_by_randomizer] {
+                assert_eq!(convert_to_affine(&multiply(&point, [low, high])), convert_to_affine(&expected));
+            }
+        }
+    }
+}

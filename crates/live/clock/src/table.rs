@@ -37,8 +37,12 @@ struct Fields {
     lease_end: AtomicBootTime,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
     slot_starts: [(AtomicU64, AtomicMonotonicTime); SLOT_HISTORY_LENGTH],
+    /// One more than each recent slot in which nodes may defer signatures, indexed like `slot_starts`.
+    deferral_slots: [AtomicU64; SLOT_HISTORY_LENGTH],
     /// Indexed by node.
     event_log_lengths: [AtomicU64; MAX_NODE_COUNT],
+    /// Indexed by node.
+    deferred_signature_counts: [AtomicU64; MAX_NODE_COUNT],
 }
 
 /// A mapping of a host's clock. It lives in memory only, for as long as any process has it open.
@@ -118,6 +122,24 @@ impl ClockTable {
 
     pub fn set_event_log_length(&self, node: NodeId, length: u64) {
         self.get_fields().event_log_lengths[node.as_usize()].store(length, SeqCst);
+    }
+
+    /// Lets the nodes act on the signatures of `slot` before they verify them, because the guiding run has rejected none.
+    pub fn allow_deferral(&self, slot: Slot) {
+        self.get_fields().deferral_slots[slot.0 as usize % SLOT_HISTORY_LENGTH].store(slot.0 + 1, SeqCst);
+    }
+
+    pub fn is_deferral_allowed(&self, slot: Slot) -> bool {
+        self.get_fields().deferral_slots[slot.0 as usize % SLOT_HISTORY_LENGTH].load(SeqCst) == slot.0 + 1
+    }
+
+    /// Returns the number of signatures that `node` had accepted and not verified at the latest write of its event log.
+    pub fn get_deferred_signature_count(&self, node: NodeId) -> u64 {
+        self.get_fields().deferred_signature_counts[node.as_usize()].load(SeqCst)
+    }
+
+    pub fn set_deferred_signature_count(&self, node: NodeId, count: u64) {
+        self.get_fields().deferred_signature_counts[node.as_usize()].store(count, SeqCst);
     }
 
     /// Returns a watermark before which every flush is durable too, so that the events may leave the host.

@@ -35,6 +35,9 @@ pub const REPLAY_MISMATCH_EXIT_STATUS: u8 = 6;
 /// The exit status of a node that cannot load its part of a checkpoint.
 pub const INVALID_CHECKPOINT_EXIT_STATUS: u8 = 7;
 
+/// The exit status of a node that has acted on an invalid signature, whose check it had deferred.
+pub const DEFERRED_SIGNATURE_EXIT_STATUS: u8 = 8;
+
 /// The command line of `slotsim node`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeArguments {
@@ -196,6 +199,8 @@ pub enum NodeError {
     ReplayMismatch(String),
     #[error("cannot load the checkpoint: {0}")]
     InvalidCheckpoint(LoadError),
+    #[error("a signature whose check was deferred is invalid")]
+    InvalidDeferredSignature,
     #[error("{0:#}")]
     Other(#[from] anyhow::Error),
 }
@@ -223,6 +228,7 @@ impl NodeError {
             NodeError::CorruptChain(_) => CORRUPT_CHAIN_EXIT_STATUS,
             NodeError::ReplayMismatch(_) => REPLAY_MISMATCH_EXIT_STATUS,
             NodeError::InvalidCheckpoint(_) => INVALID_CHECKPOINT_EXIT_STATUS,
+            NodeError::InvalidDeferredSignature => DEFERRED_SIGNATURE_EXIT_STATUS,
             NodeError::Other(_) => 2,
         }
     }

@@ -5,6 +5,7 @@
 mod api_addresses;
 mod clock;
 mod common_tables;
+mod deferral;
 mod encoding;
 mod environment;
 mod event_log;
@@ -38,8 +39,8 @@ pub use genesis::{
 };
 pub use genesis_cache::DecodedGenesis;
 pub use launch::{
-    CORRUPT_CHAIN_EXIT_STATUS, Command, DISK_FAILURE_EXIT_STATUS, INVALID_CHECKPOINT_EXIT_STATUS, NodeArguments,
-    NodeError, READY_PREFIX, REPLAY_MISMATCH_EXIT_STATUS, report_exit,
+    CORRUPT_CHAIN_EXIT_STATUS, Command, DEFERRED_SIGNATURE_EXIT_STATUS, DISK_FAILURE_EXIT_STATUS,
+    INVALID_CHECKPOINT_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX, REPLAY_MISMATCH_EXIT_STATUS, report_exit,
 };
 pub use ports::{NodeAddress, PortReservation, wait_for_ports};
 pub use recovery::{

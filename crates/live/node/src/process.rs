@@ -11,11 +11,12 @@ use crate::transfer_socket::{commit_transfers, synchronize_log};
 use crate::{Command, CommonTables, EventLogWriter, NodeArguments, NodeError, Secrets};
 use anyhow::{Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
+use slotsim_backend::RealBackend;
 use slotsim_clock::get_monotonic_time;
 use slotsim_journal::HostJournal;
 use slotsim_machine::Incarnation;
 use slotsim_store::{ExternalPaths, Reader};
-use slotsim_types::{Backend, Config, MILLISECOND, Nanos, Node, NodeId, ProtocolTime, Slot, Status};
+use slotsim_types::{Config, MILLISECOND, Nanos, Node, NodeId, ProtocolTime, Slot, Status};
 use std::net::TcpListener;
 use std::sync::Arc;
 
@@ -38,7 +39,7 @@ pub struct Process {
     pub backup: Option<Arc<slotsim_store::BackupLink>>,
     pub id: NodeId,
     pub config: Arc<Config>,
-    pub backend: Arc<dyn Backend>,
+    pub backend: Arc<RealBackend>,
     pub environment: Environment,
     pub clock: Clock,
     /// `None` without a host agent, and on the protocol clock, where the switch reports the saved slots.
@@ -78,7 +79,7 @@ impl Process {
     ) -> Result<Process> {
         let (id, config) = (NodeId(arguments.id), genesis.config.clone());
         backend.add_secret_key(id, secrets.signing_keys)?;
-        let backend: Arc<dyn Backend> = Arc::new(backend);
+        let backend = Arc::new(backend);
         let run_directory = arguments.genesis.with_file_name(".");
         let environment = Environment::new(setup, backend.clone(), id, arguments.input_log.clone());
 

@@ -70,6 +70,7 @@ impl Process {
         if let Some(journal) = self.journal.as_ref().filter(|_| self.log.is_sync_requested()) {
             journal.sync_records().context("cannot sync the host journal").map_err(NodeError::Disk)?;
         }
+        self.publish_deferred_count();
         match &self.replayed_log {
             Some(log) => log.check_events(),
             None => Ok(self.log.write_frames().map(|()| self.publish_log_length())?),

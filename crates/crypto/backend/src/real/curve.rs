@@ -44,7 +44,7 @@ impl SecretScalar {
 
 /// A message hashed to G1.
 #[derive(Clone, Copy)]
-pub struct MessagePoint(blst_p1);
+pub struct MessagePoint(pub blst_p1);
 
 impl MessagePoint {
     pub fn compute(message: &[u8]) -> MessagePoint {
@@ -61,7 +61,7 @@ impl MessagePoint {
 /// A public key, or a sum of them, in affine coordinates.
 #[derive(Clone, Copy)]
 #[repr(transparent)]
-pub struct KeyPoint(blst_p2_affine);
+pub struct KeyPoint(pub blst_p2_affine);
 
 // SAFETY: blst's points are arrays of 64-bit limbs without padding, and its arithmetic is memory-safe for any limbs.
 unsafe impl Zeroable for KeyPoint {}
@@ -69,6 +69,11 @@ unsafe impl Zeroable for KeyPoint {}
 unsafe impl Pod for KeyPoint {}
 
 impl KeyPoint {
+    pub fn get_generator() -> KeyPoint {
+        // SAFETY: blst returns a pointer to a static.
+        KeyPoint(unsafe { *blst::blst_p2_affine_generator() })
+    }
+
     /// Checks that `bytes` is on the curve, but not that it is in the subgroup.
     pub fn decode(bytes: &[u8; PUBLIC_KEY_BYTES]) -> Option<KeyPoint> {
         min_sig::PublicKey::deserialize(bytes).ok().map(|key| KeyPoint(key.into()))

@@ -83,16 +83,25 @@ impl Ed25519Tables {
 
     /// Returns `None` if `key` has no table.
     pub fn verify_signature(&self, key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> Option<bool> {
-        let (negated_key, [commitment, response]) =
-            (self.get_multiples(*self.key_indices.get(key)?), bytemuck::cast(*signature));
-        let hash = Sha512::new().chain_update(commitment).chain_update(key).chain_update(message).finalize();
-        let challenge = Scalar::from_bytes_mod_order_wide(&hash.into());
-        let response = Option::from(Scalar::from_canonical_bytes(response));
-        Some(response.zip(CompressedEdwardsY(commitment).decompress()).is_some_and(|(response, commitment)| {
+        let negated_key = self.get_multiples(*self.key_indices.get(key)?);
+        Some(split_signature(key, message, signature).is_some_and(|(commitment, response, challenge)| {
+            let Some(commitment) = commitment.decompress() else { return false };
             let terms = [self.get_multiples(0).list_terms(&response), negated_key.list_terms(&challenge)];
             terms.iter().flatten().fold(-commitment, |sum, term| sum + term).mul_by_cofactor().is_identity()
         }))
     }
+}
+
+/// Returns the commitment, the response and the challenge of `signature`; `None` if the response is not canonical.
+pub fn split_signature(
+    key: &[u8; 32],
+    message: &[u8],
+    signature: &[u8; 64],
+) -> Option<(CompressedEdwardsY, Scalar, Scalar)> {
+    let [commitment, response] = bytemuck::cast(*signature);
+    let hash = Sha512::new().chain_update(commitment).chain_update(key).chain_update(message).finalize();
+    let response = Option::from(Scalar::from_canonical_bytes(response))?;
+    Some((CompressedEdwardsY(commitment), response, Scalar::from_bytes_mod_order_wide(&hash.into())))
 }
 
 #[cfg(test)]

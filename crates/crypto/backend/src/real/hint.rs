@@ -35,12 +35,17 @@ pub fn compute_hint(equation: &SignatureEquation) -> Option<VerificationHint> {
 
 /// Returns true only if [`SignatureEquation::verify`] does.
 pub fn verify_with_hint(equation: &SignatureEquation, hint: &VerificationHint) -> bool {
-    decode_hint(hint).is_some_and(|(preimage, witness)| {
-        let signature = convert_to_affine(&slotsim_pairing::clear_cofactor(&preimage));
-        signature != blst_p1_affine::default()
-            && min_sig::Signature::from(signature).compress() == equation.signature
-            && slotsim_pairing::verify_residue_witness(&signature, &equation.message, &equation.negated_key, &witness)
+    recover_signature(&equation.signature, hint).is_some_and(|(signature, witness)| {
+        slotsim_pairing::verify_residue_witness(&signature, &equation.message, &equation.negated_key, &witness)
     })
+}
+
+/// Returns the point of G1 that `signature` encodes, and the witness. Returns `None` unless the hint has a preimage of that point.
+pub fn recover_signature(signature: &[u8; 48], hint: &VerificationHint) -> Option<(blst_p1_affine, blst_fp6)> {
+    let (preimage, witness) = decode_hint(hint)?;
+    let point = convert_to_affine(&slotsim_pairing::clear_cofactor(&preimage));
+    (point != blst_p1_affine::default() && min_sig::Signature::from(point).compress() == *signature)
+        .then_some((point, witness))
 }
 
 /// Returns `None` unless the point is on the curve and each element is below the field's modulus.

@@ -1,7 +1,10 @@
 //! The backend with real signatures, payload bytes and account states. `docs/reference/payloads.md` gives the formats.
 
 mod bls;
+mod certificate_batch;
 mod curve;
+mod deferred;
+mod ed25519_batch;
 mod ed25519_tables;
 mod erasure;
 #[cfg(target_arch = "x86_64")]
@@ -22,6 +25,7 @@ pub use state::{ACCOUNT_COUNT, CLIENT_ACCOUNT_COUNT, GENESIS_BALANCE, MAX_RECEIP
 pub use transfers::{MIN_TRANSFER_PAYLOAD_BYTES, TRANSFER_BYTES, decode_transfers};
 
 use bls::BlsScheme;
+use deferred::DeferredSignatures;
 use ed25519_tables::Ed25519Tables;
 use erasure::ErasureCode;
 use keys::SigningKeys;
@@ -33,7 +37,12 @@ use slotsim_types::{
     PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement, Transfer, VerificationHint,
 };
 use state::AccountState;
-use std::{any::Any, collections::HashMap, sync::Arc};
+use std::{
+    any::Any,
+    collections::HashMap,
+    mem,
+    sync::{Arc, Mutex, MutexGuard},
+};
 
 /// Why keys could not be generated or a [`RealBackend`] could not be created.
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +70,7 @@ pub struct RealBackend {
     signing_keys: HashMap<NodeId, SigningKeys>,
     bls: BlsScheme,
     ed25519_tables: Option<Ed25519Tables>,
+    deferred: Mutex<DeferredSignatures>,
     code: Arc<ErasureCode>,
 }
 
@@ -83,6 +93,7 @@ impl RealBackend {
         let mut backend = RealBackend {
             signing_keys: HashMap::new(),
             ed25519_tables: None,
+            deferred: Mutex::default(),
             code: Arc::new(ErasureCode::new(config.clone())?),
             bls: BlsScheme::new(config.chain_id, keys.clone(), config.list_validator_groups()),
             keys,
@@ -92,13 +103,36 @@ impl RealBackend {
         Ok(backend)
     }
 
-    /// Builds the tables of the erasure code and of the first builders' keys. They take up to 50 MB, so call it only in a
-    /// process that forks many others.
+    /// Builds the tables of the erasure code, of the groups' keys and of the first builders' keys. They take up to 50 MB, so call
+    /// it only in a process that forks many others.
     pub fn build_tables(&mut self) {
         const MAX_KEY_COUNT: usize = 64;
         let keys = self.config.iter_builders().take(MAX_KEY_COUNT).filter_map(|node| self.keys.get_ed25519_key(node));
         self.ed25519_tables = Some(Ed25519Tables::new(keys));
+        self.bls.build_group_keys();
         ErasureCode::build_tables();
+    }
+
+    /// While `is_enabled`, [`Backend::verify`] and [`Backend::verify_with_hint`] may accept a well-formed signature unchecked.
+    /// Nothing that depends on that may count before [`RealBackend::verify_deferred_signatures`] has returned true.
+    pub fn set_deferral(&self, is_enabled: bool) {
+        self.lock_deferred().is_enabled = is_enabled;
+    }
+
+    pub fn count_deferred_signatures(&self) -> usize {
+        let deferred = self.lock_deferred();
+        deferred.certificates.count_certificates() + deferred.ed25519.count_signatures()
+    }
+
+    /// Returns whether every signature that was deferred since the previous call is valid. After false the backend is unusable.
+    #[must_use]
+    pub fn verify_deferred_signatures(&self) -> bool {
+        let DeferredSignatures { certificates, ed25519, .. } = &mut *self.lock_deferred();
+        self.bls.verify_batch(mem::take(certificates)) & mem::take(ed25519).verify_signatures()
+    }
+
+    fn lock_deferred(&self) -> MutexGuard<'_, DeferredSignatures> {
+        self.deferred.lock().expect("no thread panics while it holds the deferred signatures")
     }
 
     /// Lets the backend sign for `node`.
@@ -192,6 +226,10 @@ impl Backend for RealBackend {
     fn verify(&self, signer: NodeId, domain: SigningDomain, digest: &Digest, signature: &Signature) -> bool {
         self.keys.get_ed25519_key(signer).is_some_and(|&key| {
             let message = self.encode_signed_message(domain, digest);
+            if let deferred @ DeferredSignatures { is_enabled: true, .. } = &mut *self.lock_deferred() {
+                let randomizer = deferred.draw_randomizer();
+                return deferred.ed25519.add_signature(&key, &message, &signature.0, randomizer);
+            }
             let verdict = self.ed25519_tables.as_ref().and_then(|it| it.verify_signature(&key, &message, &signature.0));
             verdict.unwrap_or_else(|| {
                 let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
@@ -217,6 +255,11 @@ impl Backend for RealBackend {
     }
 
     fn verify_with_hint(&self, aggregate: &Aggregate, hint: &VerificationHint) -> bool {
+        if let deferred @ DeferredSignatures { is_enabled: true, .. } = &mut *self.lock_deferred()
+            && self.bls.defer_verification(aggregate, hint, deferred).is_some()
+        {
+            return true;
+        }
         self.bls.verify_with_hint(aggregate, hint)
     }
 

@@ -1,4 +1,5 @@
 //! The integration tests of this crate, which share one binary.
 
 mod conformance;
+mod deferral;
 mod real;

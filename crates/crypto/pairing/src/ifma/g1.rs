@@ -3,7 +3,7 @@
 use super::{fp::Fp, lanes::multiply_pairs};
 use crate::{
     exponents::iter_parameter_bits,
-    scalar::{TABLE_LENGTH, iter_scalar_digits},
+    scalar::{TABLE_LENGTH, iter_randomizer_digits, iter_scalar_digits},
 };
 use blst::{blst_p1, blst_p1_affine, blst_scalar};
 
@@ -37,6 +37,14 @@ impl Point {
             return Point::infinity();
         }
         Point { x: Fp::from_blst(&point.x), y: Fp::from_blst(&point.y), z: Fp::one() }
+    }
+
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn from_blst(point: &blst_p1) -> Point {
+        let (x, y, z) = (Fp::from_blst(&point.x), Fp::from_blst(&point.y), Fp::from_blst(&point.z));
+        let [x, zz] = multiply_pairs([(x, z), (z, z)]);
+        let [z] = multiply_pairs([(z, zz)]);
+        Point { x, y, z }
     }
 
     /// blst's coordinates are Jacobian.
@@ -110,11 +118,7 @@ pub fn clear_cofactor(point: &blst_p1_affine) -> blst_p1 {
 /// See [`crate::multiply_g1`].
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
-    // blst's coordinates are Jacobian.
-    let (x, y, z) = (Fp::from_blst(&point.x), Fp::from_blst(&point.y), Fp::from_blst(&point.z));
-    let [x, zz] = multiply_pairs([(x, z), (z, z)]);
-    let [z] = multiply_pairs([(z, zz)]);
-    let mut multiples = [Point { x, y, z }; TABLE_LENGTH];
+    let mut multiples = [Point::from_blst(point); TABLE_LENGTH];
     let doubled = multiples[0].double();
     for index in 1..TABLE_LENGTH {
         multiples[index] = multiples[index - 1].add(&doubled);
@@ -126,6 +130,24 @@ pub fn multiply_g1(point: &blst_p1, scalar: &blst_scalar) -> blst_p1 {
         for (table, digit) in tables.iter().zip(digits).filter(|(_, digit)| *digit != 0) {
             let multiple = table[usize::from(digit.unsigned_abs() / 2)];
             sum = sum.add(&if digit < 0 { multiple.negate() } else { multiple });
+        }
+    }
+    sum.to_blst()
+}
+
+/// See [`crate::multiply_by_randomizer`].
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn multiply_by_randomizer(point: &blst_p1, randomizer: [u32; 2]) -> blst_p1 {
+    if point.z == Default::default() {
+        return *point;
+    }
+    let base = Point::from_blst(point);
+    let image = base.apply_endomorphism();
+    let (table, mut sum) = ([base, image, base.add(&image)], Point::infinity());
+    for digit in iter_randomizer_digits(randomizer) {
+        sum = sum.double();
+        if digit > 0 {
+            sum = sum.add(&table[digit - 1]);
         }
     }
     sum.to_blst()

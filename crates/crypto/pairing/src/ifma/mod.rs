@@ -15,9 +15,12 @@ mod tests;
 
 use std::mem::MaybeUninit;
 
-pub use g1::{clear_cofactor, is_in_g1, multiply_g1};
+pub use g1::{clear_cofactor, is_in_g1, multiply_by_randomizer, multiply_g1};
 pub use g2::sum_g2;
-pub use pairing::{apply_final_exponentiation, compute_miller_product, raise_to_witness_exponent};
+pub use pairing::{
+    ScaledLine, apply_final_exponentiation, compute_fixed_product, compute_miller_product, convert_lines,
+    raise_to_witness_exponent,
+};
 
 /// Returns whether the CPU has the target features that the functions of this module enable, and may use them.
 pub fn is_supported() -> bool {

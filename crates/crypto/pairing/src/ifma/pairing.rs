@@ -4,10 +4,11 @@ use super::{
     fp::Fp,
     fp2::{Fp2, multiply_pairs},
     fp12::Fp12,
+    lanes,
 };
 use crate::{
     exponents::{self, iter_parameter_bits},
-    portable::GENERATOR_LINES,
+    portable::{self, GENERATOR_LINES},
 };
 use blst::{blst_fp12, blst_p1_affine, blst_p2_affine};
 use std::sync::OnceLock;
@@ -20,16 +21,19 @@ const LINE_POWERS: [usize; 3] = [0, 2, 3];
 type Line = [Fp2; 3];
 
 /// The coefficients c1 and c2 of a [`Line`] whose c0 is 1.
-type ScaledLine = [Fp2; 2];
+pub type ScaledLine = [Fp2; 2];
 
 /// Returns the lines of the generator of G2: 17 KB, which the first call computes.
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn get_generator_lines() -> &'static [ScaledLine] {
     static LINES: OnceLock<Vec<ScaledLine>> = OnceLock::new();
+    LINES.get_or_init(|| convert_lines(&*GENERATOR_LINES))
+}
+
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn convert_lines(lines: &[portable::ScaledLine]) -> Vec<ScaledLine> {
     // blst evaluates its lines at (-2x, 2y).
-    LINES.get_or_init(|| {
-        GENERATOR_LINES.iter().map(|[c1, c2]| [Fp2::from_blst(c1) * -2, Fp2::from_blst(c2) * 2]).collect()
-    })
+    lines.iter().map(|[c1, c2]| [Fp2::from_blst(c1) * -2, Fp2::from_blst(c2) * 2]).collect()
 }
 
 /// The state of the Miller loop. The G1 points are affine, with coordinates embedded in Fp2.
@@ -167,4 +171,37 @@ pub fn compute_miller_product(
     let multiple = [key[0], key[1], Fp2::from_real(Fp::one())];
     let mut miller_loop = MillerLoop { signature: embed(signature), message: embed(message), key, multiple };
     miller_loop.compute_product(witness.map(|witness| Fp12::from_blst(witness))).to_blst()
+}
+
+/// See [`portable::compute_fixed_product`].
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn compute_fixed_product(pairs: &[(blst_p1_affine, &[ScaledLine])]) -> blst_fp12 {
+    /// Each line adds 1 to the weight of the product.
+    const LINES_PER_REDUCTION: usize = 64;
+    let pairs =
+        Vec::from_iter(pairs.iter().map(|(point, lines)| ([point.x, point.y].map(|it| Fp::from_blst(&it)), *lines)));
+    let (mut product, mut line_indices) = (Fp12::one(), 0..);
+    for is_set in iter_parameter_bits() {
+        product = product.square();
+        for line_index in line_indices.by_ref().take(1 + usize::from(is_set)) {
+            for block in pairs.chunks(LINES_PER_REDUCTION) {
+                // The coefficients of two lines fill the lanes.
+                for couple in block.chunks(2) {
+                    let (([x, y], first_lines), ([u, v], last_lines)) = (couple[0], couple[couple.len() - 1]);
+                    let ([a, b], [c, d]) = (first_lines[line_index], last_lines[line_index]);
+                    #[rustfmt::skip]
+                    let values = lanes::multiply_pairs([
+                        (a.real, x), (a.imaginary, x), (b.real, y), (b.imaginary, y),
+                        (c.real, u), (c.imaginary, u), (d.real, v), (d.imaginary, v),
+                    ]);
+                    for parts in values.chunks(4).take(couple.len()) {
+                        let line = [0, 2].map(|index| Fp2 { real: parts[index], imaginary: parts[index + 1] });
+                        product = product.multiply_by_terms(&LINE_POWERS[1..], &line).add(&product);
+                    }
+                }
+                product = product.reduce();
+            }
+        }
+    }
+    product.to_blst()
 }

@@ -8,17 +8,25 @@ use std::{iter::zip, sync::LazyLock};
 /// The line (c0, c1, c2) has the value c0 - 2x * c1 * w^2 + 2y * c2 * w^3 at the point (x, y) of G1.
 type Line = blst_fp6;
 
-/// The coefficients c1 and c2 of each line of the generator of G2, scaled so that c0 is 1. The final exponentiation
-/// removes any factor in Fp2.
-pub static GENERATOR_LINES: LazyLock<[[blst_fp2; 2]; LINE_COUNT]> = LazyLock::new(|| {
+/// The coefficients c1 and c2 of a [`Line`], scaled so that c0 is 1. The final exponentiation removes any factor in Fp2.
+pub type ScaledLine = [blst_fp2; 2];
+
+pub static GENERATOR_LINES: LazyLock<[ScaledLine; LINE_COUNT]> = LazyLock::new(|| {
     // SAFETY: blst returns a pointer to a static.
-    compute_lines(unsafe { &*blst::blst_p2_affine_generator() }).map(|Line { fp2: [c0, c1, c2] }| {
+    compute_scaled_lines(unsafe { &*blst::blst_p2_affine_generator() }).expect("no line of the generator has a c0 of 0")
+});
+
+/// Returns `None` if a line cannot be scaled, as for infinity.
+pub fn compute_scaled_lines(point: &blst_p2_affine) -> Option<[ScaledLine; LINE_COUNT]> {
+    let lines = compute_lines(point);
+    let scale_line = |Line { fp2: [c0, c1, c2] }| {
         let mut inverse = blst_fp2::default();
         // SAFETY: every pointer comes from a reference.
         unsafe { blst::blst_fp2_inverse(&mut inverse, &c0) };
         [multiply_fp2(&c1, &inverse), multiply_fp2(&c2, &inverse)]
-    })
-});
+    };
+    lines.iter().all(|line| line.fp2[0] != blst_fp2::default()).then(|| lines.map(scale_line))
+}
 
 fn compute_lines(point: &blst_p2_affine) -> [Line; LINE_COUNT] {
     let mut lines = [Line::default(); LINE_COUNT];
@@ -72,6 +80,25 @@ pub fn compute_miller_product(
             multiply_by_next_lines(&mut product);
             if let Some(witness) = witness {
                 product *= *witness;
+            }
+        }
+    }
+    product
+}
+
+/// Returns the product of the Miller functions of -z for `pairs`, each with the lines of its point of G2.
+pub fn compute_fixed_product(pairs: &[(blst_p1_affine, &[ScaledLine])]) -> blst_fp12 {
+    let evaluators = Vec::from_iter(pairs.iter().map(|(point, _)| create_line_evaluator(point)));
+    let (one, mut product, mut line_indices) = (blst_fp12::default().fp6[0].fp2[0], blst_fp12::default(), 0..);
+    for is_set in iter_parameter_bits() {
+        let pointer = &raw mut product;
+        // SAFETY: the pointer is valid, and blst allows the output to be the input.
+        unsafe { blst::blst_fp12_sqr(pointer, pointer) };
+        for line_index in line_indices.by_ref().take(1 + usize::from(is_set)) {
+            let mut values = zip(&evaluators, pairs)
+                .map(|(evaluate_line, (_, lines))| evaluate_line(&lines[line_index][0], &lines[line_index][1]));
+            while let Some(value) = values.next() {
+                product *= multiply_lines(&value, &one, &values.next().unwrap_or_default());
             }
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use slotsim_clock::ClockTable;
 use slotsim_console::eprintln;
 use slotsim_scenario::{FaultChange, FaultCommand, Scenario};
 use slotsim_switch::Switch;
@@ -35,6 +36,7 @@ pub struct Guide {
     switch: Arc<Switch>,
     scenario: Scenario,
     nodes: Arc<[NodeId]>,
+    deferral_table: Option<Arc<ClockTable>>,
     command_count: usize,
     /// The last one that the watermark has passed, and the later ones. Only the current thread has a handle.
     states: Arc<Mutex<Vec<GuideState>>>,
@@ -43,15 +45,18 @@ pub struct Guide {
 
 impl Guide {
     /// Predicts for `nodes` from `state`, or else from time 0. It follows a rewind of the clock to a later time.
+    ///
+    /// `deferral_table` gets the slots in which the run rejects no signature. No fault command may follow then.
     pub fn start(
         switch: Arc<Switch>,
         (scenario, commands): (&Scenario, &[FaultCommand]),
         nodes: Arc<[NodeId]>,
         state: Option<GuideState>,
+        deferral_table: Option<Arc<ClockTable>>,
     ) -> Guide {
         let id = switch.update_scheduler(|scheduler| scheduler.enable_guide(scenario.get_settings().timing.slot.0));
         let (scenario, (states, guard)) = (scenario.clone(), Default::default());
-        let mut guide = Guide { switch, scenario, nodes, command_count: 0, states, guard };
+        let mut guide = Guide { switch, scenario, nodes, deferral_table, command_count: 0, states, guard };
         guide.spawn_thread(id, commands, Vec::from_iter(state));
         guide
     }
@@ -73,7 +78,14 @@ impl Guide {
     fn spawn_thread(&mut self, id: u64, commands: &[FaultCommand], states: Vec<GuideState>) {
         (self.command_count, self.states, self.guard) = (commands.len(), Arc::new(states.into()), Default::default());
         let (switch, nodes, states) = (self.switch.clone(), self.nodes.clone(), self.states.clone());
-        let predictor = Predictor { id, switch, nodes, states, token: self.guard.create_token() };
+        let predictor = Predictor {
+            id,
+            switch,
+            nodes,
+            states,
+            deferral_table: self.deferral_table.clone(),
+            token: self.guard.create_token(),
+        };
         let (scenario, commands) = (self.scenario.clone(), commands.to_vec());
         let run_thread = move || {
             if let Err(error) = predictor.run_until_cancelled(&scenario, commands) {
@@ -89,6 +101,7 @@ struct Predictor {
     switch: Arc<Switch>,
     nodes: Arc<[NodeId]>,
     states: Arc<Mutex<Vec<GuideState>>>,
+    deferral_table: Option<Arc<ClockTable>>,
     token: CancellationToken,
 }
 
@@ -108,6 +121,9 @@ impl Predictor {
     }
 
     fn handle_slot(&self, run: &mut GuidingRun, slot_duration: Nanos) -> ControlFlow<()> {
+        if let Some(table) = self.deferral_table.as_ref().filter(|_| !run.take_rejection_flag()) {
+            table.allow_deferral(run.next_slot - 1);
+        }
         let get_times = |&node: &NodeId| (node, &run.get_order(node).arrivals[..], &run.get_order(node).send_times[..]);
         let (end_time, nodes) = (run.get_end_time(), self.nodes.iter().map(get_times));
         self.switch.update_scheduler(|scheduler| scheduler.extend_guide(self.id, end_time, nodes));

@@ -79,6 +79,7 @@ impl<'a> ModelDriver<'a> {
             self.handle_next_event()?;
         }
         self.engine.log_traffic_before(ProtocolTime::MAX);
+        self.engine.process.verify_deferred_signatures()?;
         self.engine.process.write_log(time, None)?;
 
         let arrivals: Vec<_> = packets.iter().map(|packet| decode_arrival(&config, packet)).collect::<Result<_>>()?;

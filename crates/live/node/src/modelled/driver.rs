@@ -163,6 +163,7 @@ impl<'a> ModelDriver<'a> {
         (self.state.now, self.has_unpublished_state) = (time, true);
         self.engine.advance_log_time(time);
         self.engine.process.environment.set_event_time(time);
+        self.engine.process.update_deferral(time)?;
         self.state.machine.handle_event(&self.model, &mut self.engine, time, order)?;
         self.report_store_findings(is_deadline)
     }
@@ -225,6 +226,7 @@ impl<'a> ModelDriver<'a> {
         let (LiveEngine { process, store, connection, .. }, DriverState { machine, now, .. }) =
             (self.engine, self.state);
         process.api.set_paused(true);
+        process.verify_deferred_signatures()?;
         process.write_log(now, None)?;
         connection.report_wait()?;
         store.close_sealed()?;

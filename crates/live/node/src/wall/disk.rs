@@ -34,7 +34,7 @@ pub fn create_read_task(store: &Store, purpose: ReadPurpose, read: Read) -> Disk
 /// Does the part of `job` that only the store's writer may do, which does not wait for the disk.
 pub fn create_background_task(
     store: &Store,
-    backend: &Arc<dyn Backend>,
+    backend: Arc<dyn Backend>,
     job: BackgroundJob,
 ) -> Result<DiskTask, StoreError> {
     Ok(match job {
@@ -48,10 +48,7 @@ pub fn create_background_task(
                 }))
             })
         }
-        BackgroundJob::Rebuild(job) => {
-            let backend = backend.clone();
-            Box::new(move || Ok(Completion::Background(job.run(&*backend))))
-        }
+        BackgroundJob::Rebuild(job) => Box::new(move || Ok(Completion::Background(job.run(&*backend)))),
         BackgroundJob::StoreShards(shards) => {
             let sync = store.write_repaired_shards(&shards)?;
             Box::new(move || sync.sync_files().map(|()| Completion::Background(BackgroundResult::ShardsStored(shards))))

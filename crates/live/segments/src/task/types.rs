@@ -69,7 +69,7 @@ pub struct Task {
     pub start: TaskStart,
     /// The first slot that does not run.
     pub end_slot: Slot,
-    /// False selects the conservative schedule, for the repetition after a [`super::GuideMismatch`].
+    /// False selects the conservative schedule and immediate checks of signatures, for the repetition after a [`super::GuideMismatch`].
     pub is_guided: bool,
     pub returns_end_state: bool,
 }

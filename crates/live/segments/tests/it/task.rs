@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, os};
 
@@ -9,12 +10,13 @@ use anyhow::Result;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use slotsim_backend::RealBackend;
+use slotsim_clock::ClockTable;
 use slotsim_control::setup::parse_scenario;
 use slotsim_results::{EngineReport, Merge, MergeStatus, RecorderOptions, Summary};
 use slotsim_segments::task::{
-    Phase, PlannedChain, Progress, RunSetup, Task, TaskResult, TaskSettings, TaskStart, run_task,
+    GuideMismatch, Phase, PlannedChain, Progress, RunSetup, Task, TaskResult, TaskSettings, TaskStart, run_task,
 };
-use slotsim_types::Slot;
+use slotsim_types::{NodeId, Slot};
 
 macro_rules! list_tests {
     ($($name:ident),* $(,)?) => { &[$((stringify!($name), $name)),*] };
@@ -26,7 +28,11 @@ pub const TESTS: &[(&str, fn())] = list_tests![
     stopped_node_fails_the_task_after_the_timeout,
     full_disk_fails_the_task_with_that_cause,
     probe_downloads_payloads_in_a_task_that_starts_late,
+    deferred_checks_give_the_results_of_immediate_ones_under_forged_signatures,
+    invalid_signature_that_a_node_has_deferred_is_a_mismatch,
 ];
+
+const NODE_TIMEOUT: Duration = Duration::from_secs(120);
 
 const SMALL_RUN: &str = r#"
 slots = 40
@@ -57,14 +63,17 @@ fn create_run(faults: &str) -> RunSetup {
     RunSetup::create(&parse_scenario(&[SMALL_RUN, faults].concat()).unwrap()).unwrap()
 }
 
+fn create_task(start: TaskStart, end_slot: u64) -> Task {
+    Task { start, end_slot: Slot(end_slot), is_guided: true, returns_end_state: true }
+}
+
 /// Both the task and its result pass their encodings. `on_progress` also gets the task's directory.
 fn run_slots(
     run: &RunSetup,
-    (start, end_slot): (TaskStart, u64),
+    task: Task,
     node_timeout: Duration,
     on_progress: impl Fn(&Path, Progress) + Sync,
 ) -> Result<TaskResult> {
-    let task = Task { start, end_slot: Slot(end_slot), is_guided: true, returns_end_state: true };
     let (run, task) = borsh::from_slice(&borsh::to_vec(&(run, task))?)?;
     let (directory, plan) = (tempfile::tempdir()?, PlannedChain { pieces: &[], states: Arc::new(|_| Ok(None)) });
     let on_progress = &|progress| on_progress(directory.path(), progress);
@@ -79,7 +88,7 @@ fn run_chain(run: &RunSetup, end_slots: impl IntoIterator<Item = u64>) -> Vec<Ta
     for end_slot in end_slots {
         let state = results.last_mut().map(|result| Box::new(result.end_state.take().unwrap()));
         let start = state.map_or(TaskStart::Genesis, TaskStart::Reached);
-        let result = run_slots(run, (start, end_slot), Duration::from_secs(120), |_, _| {}).unwrap();
+        let result = run_slots(run, create_task(start, end_slot), NODE_TIMEOUT, |_, _| {}).unwrap();
         assert!(result.start_digest.as_ref() == results.last().map(|it| &it.end_digest), "slot {}", result.start_slot);
         results.push(result);
     }
@@ -121,6 +130,65 @@ fn probe_downloads_payloads_in_a_task_that_starts_late() {
     assert!(count_retrievals(&[2, 4, 68]) > unprobed_count);
 }
 
+/// Opens the clock of each task that this process has started.
+fn open_clock_tables() -> Vec<ClockTable> {
+    let paths = fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+    let is_table =
+        |path: &PathBuf| path.read_link().is_ok_and(|target| target.to_string_lossy().contains("slotsim-clock"));
+    Vec::from_iter(paths.filter(is_table)).iter().map(|path| ClockTable::open(path).unwrap()).collect()
+}
+
+fn deferred_checks_give_the_results_of_immediate_ones_under_forged_signatures() {
+    let run = create_run(
+        r#"faults = [
+            { kind = "invalid-proof", slots = "3", every = 9 },
+            { kind = "replay-proof", slots = "7" },
+            { kind = "false-sync", validators = "1" },
+            { kind = "invalid-signature", validators = "2" },
+            { kind = "equivocate", validators = "3" },
+            { kind = "crash", validators = "4", slots = "14-16", disk = "empty" },
+        ]"#,
+    );
+    let [deferred, immediate] = [true, false].map(|is_guided| {
+        let max_count = AtomicU64::new(0);
+        let on_progress = |_: &Path, _| {
+            let counts = open_clock_tables().into_iter().map(|table| table.get_deferred_signature_count(NodeId(0)));
+            max_count.fetch_max(counts.sum(), Ordering::Relaxed);
+        };
+        on_progress("".as_ref(), Progress { phase: Phase::Expand, slot: Slot(0) });
+        let (earlier_count, task) = (max_count.load(Ordering::Relaxed), create_task(TaskStart::Genesis, 68));
+        let result = run_slots(&run, Task { is_guided, ..task }, NODE_TIMEOUT, on_progress).unwrap();
+        assert_eq!(max_count.into_inner() > earlier_count, is_guided);
+        result
+    });
+    assert_eq!(deferred.end_digest.describe_difference(&immediate.end_digest), None);
+    let [summary, expected] = [deferred, immediate].map(|result| merge_reports(&run, &[result]));
+    assert_eq!((summary.get_exit_status(), summary.model_digest), (0, expected.model_digest), "{summary}");
+}
+
+fn invalid_signature_that_a_node_has_deferred_is_a_mismatch() {
+    // This stands for a guide that misses a rejection. The batch fails before the crashes, and otherwise at the end.
+    let allow_deferral = |_: &Path, progress| {
+        if progress == (Progress { phase: Phase::Run, slot: Slot(3) }) {
+            open_clock_tables().iter().for_each(|table| (0..20).for_each(|slot| table.allow_deferral(Slot(slot))));
+        }
+    };
+    for (crash_slot, expected_text) in [(8, "in slot 7"), (30, "in slot 12")] {
+        let run = create_run(&format!(
+            r#"faults = [
+                {{ kind = "crash", validators = "0", slots = "2", disk = "empty" }},
+                {{ kind = "invalid-proof", slots = "5" }},
+                {{ kind = "crash", validators = "all", slots = "{crash_slot}" }},
+            ]"#
+        ));
+        let task = Task { is_guided: false, ..create_task(TaskStart::Genesis, 12) };
+        let error = run_slots(&run, task, NODE_TIMEOUT, allow_deferral).err().unwrap();
+        let text = error.to_string();
+        assert!(error.is::<GuideMismatch>() && text.contains(expected_text), "{text}");
+        assert!(text.ends_with("a signature whose check was deferred is invalid"), "{text}");
+    }
+}
+
 /// Lists the running children of the main thread, with their names.
 fn list_children() -> Vec<(Pid, String)> {
     let pids = fs::read_to_string(format!("/proc/self/task/{}/children", std::process::id())).unwrap();
@@ -140,7 +208,7 @@ fn run_disturbed_task(node_timeout: Duration, disturb: impl Fn(&Path) + Sync) ->
     };
     // The clock stops before the disk fault until slot 2 is closed, so the task cannot end before the disturbance.
     let run = create_run(r#"faults = [{ kind = "crash", validators = "0", slots = "2", disk = "empty" }]"#);
-    let error = run_slots(&run, (TaskStart::Genesis, 20), node_timeout, on_progress).err().unwrap();
+    let error = run_slots(&run, create_task(TaskStart::Genesis, 20), node_timeout, on_progress).err().unwrap();
     assert_eq!(list_children(), []);
     format!("{error:#}")
 }
@@ -150,7 +218,7 @@ fn signal_node(name: &str, signal: Signal) {
 }
 
 fn killed_node_fails_the_task_and_leaves_no_process() {
-    let error = run_disturbed_task(Duration::from_secs(120), |_| signal_node("node-5", Signal::SIGKILL));
+    let error = run_disturbed_task(NODE_TIMEOUT, |_| signal_node("node-5", Signal::SIGKILL));
     assert!(error.starts_with("validator 5 ended unexpectedly in slot 3 (signal: 9"), "{error}");
 }
 
@@ -160,7 +228,7 @@ fn stopped_node_fails_the_task_after_the_timeout() {
 }
 
 fn full_disk_fails_the_task_with_that_cause() {
-    let error = run_disturbed_task(Duration::from_secs(120), |directory| {
+    let error = run_disturbed_task(NODE_TIMEOUT, |directory| {
         // The node replaces its file once that is deleted, and every write to the device fails with `ENOSPC`.
         let path = directory.join("nodes/validator-6/data/chain-0000000000");
         fs::remove_file(&path).and_then(|()| os::unix::fs::symlink("/dev/full", &path)).unwrap();

@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
 use std::time::Duration;
-use std::{fmt, thread};
 
 use anyhow::{Result, anyhow, ensure};
 use rayon::prelude::*;
 use signal_hook::consts::SIGCHLD;
 use signal_hook::iterator::Signals;
-use slotsim_clock::{ClockTable, Mismatch};
+use slotsim_clock::ClockTable;
 use slotsim_control::layout::{Layout, create_directory, iter_nodes};
 use slotsim_control::plan::Plan;
 use slotsim_control::resources::read_thread_activity;
@@ -30,6 +30,7 @@ use slotsim_switch::{Generation, Switch};
 use slotsim_types::{Config, MonotonicTime, NodeId, ProtocolTime, Slot};
 use slotsim_virtual::GuideState;
 
+pub use self::processes::GuideMismatch;
 use self::processes::{ClusterContext, NodeProcesses};
 use super::clock::create_switch_settings;
 use super::guide::Guide;
@@ -38,22 +39,9 @@ use super::timeline::Timeline;
 use super::watchdog::Watchdog;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A batch of certificates costs a pairing for each group of validators, so a cluster with too few slots checks them singly.
+const MAX_GROUPS_PER_SLOT: usize = 4;
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
-
-/// The nodes have left the order of messages that the guiding run has predicted. The conservative schedule avoids this defect.
-#[derive(Debug)]
-pub struct GuideMismatch {
-    slot: Slot,
-    mismatch: Mismatch,
-}
-
-impl fmt::Display for GuideMismatch {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "the guiding run differs in slot {}: {}", self.slot, self.mismatch)
-    }
-}
-
-impl std::error::Error for GuideMismatch {}
 
 pub struct LocalClusterOptions<'a> {
     /// It has the nodes' secret files, and no stores.
@@ -180,9 +168,14 @@ impl LocalCluster {
     }
 
     /// Selects the guided schedule. `state` is one at or before the start slot; `None` is that of genesis.
+    ///
+    /// The nodes then verify signatures in batches, so nothing counts before they have been saved at the end slot.
     pub fn start_guide(&mut self, state: Option<GuideState>) {
-        let nodes = iter_nodes(&self.context.config).collect();
-        self.guide = Some(Guide::start(self.context.switch.clone(), (&self.scenario, &[]), nodes, state));
+        let ClusterContext { config, switch, table, .. } = &*self.context;
+        let slot_count = (self.end_slot.0 - self.start_slot.0) as usize;
+        let is_deferred = slot_count * MAX_GROUPS_PER_SLOT >= config.list_validator_groups().len();
+        let (nodes, table) = (iter_nodes(config).collect(), is_deferred.then(|| table.clone()));
+        self.guide = Some(Guide::start(switch.clone(), (&self.scenario, &[]), nodes, state, table));
     }
 
     /// Returns a state of the guiding run from which a cluster at the end slot can start.
@@ -298,7 +291,7 @@ impl LocalCluster {
             (BTreeMap::from_iter(counts), scheduler.get_watermark(), scheduler.get_mismatch())
         });
         if let Some(mismatch) = mismatch {
-            return Err(GuideMismatch { slot: config.get_slot_at(mismatch.arrival), mismatch }.into());
+            return Err(GuideMismatch(format!("in slot {}, {mismatch}", config.get_slot_at(mismatch.arrival))).into());
         }
         let read_activity = |id: NodeId| read_thread_activity(nodes[id.as_usize()].get_pid()?);
         // The cluster itself writes nothing that could show a stalled disk.
@@ -348,6 +341,7 @@ impl LocalCluster {
         self.run_job(config.get_slot_start(slot), || {
             let mut values: BTreeMap<_, _> = stopped.into_par_iter().map(save_stopped_node).collect::<Result<_>>()?;
             values.extend(running.iter().copied().zip(save_running_nodes(switch, config, slot, &running)?));
+            running.iter().try_for_each(|&node| context.check_deferred_count(node))?;
             Ok(values.into_values().collect())
         })
     }

@@ -1,10 +1,11 @@
 //! Keeps the process and the files of each node as the faults require. Any other exit is an error.
 
+use std::fmt;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, ensure};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::waitpid;
@@ -12,7 +13,7 @@ use rayon::prelude::*;
 use slotsim_clock::ClockTable;
 use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_control::plan::Plan;
-use slotsim_node::NodeArguments;
+use slotsim_node::{DEFERRED_SIGNATURE_EXIT_STATUS, NodeArguments};
 use slotsim_regeneration::{RegenerationClient, Regenerator};
 use slotsim_store::{BackupLink, apply_disk_fault};
 use slotsim_switch::Switch;
@@ -21,6 +22,18 @@ use slotsim_types::{Config, NodeId, ProtocolTime};
 use crate::host::launcher::{NodeLauncher, NodeProcess, excerpt_stderr};
 use crate::host::node::{ActiveFaults, ExitCause, HostedNode, NodeState, RunningNode, describe_exit};
 use crate::host::outage::{Outage, append_measurements, list_outage_measurements};
+
+/// The nodes have departed from the guiding run, which is a defect. A cluster without a guide does not depend on that run.
+#[derive(Debug)]
+pub struct GuideMismatch(pub(super) String);
+
+impl fmt::Display for GuideMismatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "the guiding run differs: {}", self.0)
+    }
+}
+
+impl std::error::Error for GuideMismatch {}
 
 /// What the nodes of a cluster share.
 pub struct ClusterContext {
@@ -52,6 +65,13 @@ impl ClusterContext {
     pub fn connect_backup(&self, node: NodeId) -> io::Result<Arc<BackupLink>> {
         self.regenerator.suspend_store(node);
         RegenerationClient::connect(self.layout.get_root())?.into_backup(node)
+    }
+
+    /// Fails unless the process of `node`, which has ended or was saved, has verified every signature that it has deferred.
+    pub fn check_deferred_count(&self, node: NodeId) -> Result<()> {
+        let count = self.table.get_deferred_signature_count(node);
+        ensure!(count == 0, GuideMismatch(format!("node {node} has not verified {count} deferred signatures")));
+        Ok(())
     }
 
     /// Logs the outage of `node`, which is down, and applies its pending disk faults.
@@ -137,8 +157,12 @@ impl NodeProcesses {
                 let (mut file, mut bytes) = (stderr_file.take().expect("each process has a file"), Vec::new());
                 file.rewind().and_then(|()| file.read_to_end(&mut bytes))?;
                 let exit = (status, has_timed_out.then_some(plan.failover_timeout));
-                bail!(describe_exit(config, node.id, self.context.get_watermark(), exit, &excerpt_stderr(&bytes)));
+                let description =
+                    describe_exit(config, node.id, self.context.get_watermark(), exit, &excerpt_stderr(&bytes));
+                let is_mismatch = status.code() == Some(DEFERRED_SIGNATURE_EXIT_STATUS.into());
+                return Err(if is_mismatch { GuideMismatch(description).into() } else { anyhow!(description) });
             }
+            self.context.check_deferred_count(node.id)?;
             let outage = Outage { time: node.hold_clock(switch), failure: None };
             node.record_expected_exit(cause, Some(outage), has_failed_write);
         }

@@ -88,7 +88,7 @@ impl Driver<'_> {
         }
         let start = self.jobs.background.back().map_or(self.now, |job| job.modelled_finish.max(self.now));
         self.jobs.background.push_back(Job { modelled_finish: start + duration, host_delay: 0 });
-        let task = create_background_task(&self.store, backend, job)?;
+        let task = create_background_task(&self.store, backend.clone(), job)?;
         self.jobs.unstarted_background.push(task);
         Ok(())
     }
