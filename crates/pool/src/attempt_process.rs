@@ -274,9 +274,29 @@ impl Drop for AttemptProcess {
     }
 }
 
+/// Removes the subdirectories of each large directory below `path` in parallel. A file system that discards each freed block
+/// otherwise takes ten times as long. It ignores errors.
+fn remove_subdirectories(path: &Path) {
+    const THREAD_COUNT: usize = 16;
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    let directories = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
+    let paths = Vec::from_iter(directories.map(|entry| entry.path()));
+    if paths.len() < THREAD_COUNT {
+        return paths.iter().for_each(|path| remove_subdirectories(path));
+    }
+    thread::scope(|scope| {
+        for paths in paths.chunks(paths.len().div_ceil(THREAD_COUNT)) {
+            _ = thread::Builder::new().spawn_scoped(scope, || paths.iter().for_each(|it| _ = fs::remove_dir_all(it)));
+        }
+    });
+}
+
 /// Removes a directory in which processes that have just been killed may still create files.
 pub fn remove_directory(path: &Path) {
     let started_at = Instant::now();
+    if !path.is_symlink() {
+        remove_subdirectories(path);
+    }
     while let Err(error) = fs::remove_dir_all(path)
         && path.exists()
     {
