@@ -14,13 +14,14 @@ use slotsim_results::{
 const BUNDLE_FILE: &str = "bundle.json";
 
 /// The files that a run can write before its plan and its recording.
-const SETUP_FILES: [&str; 10] = [
+const SETUP_FILES: [&str; 11] = [
     SCENARIO_FILE,
     MANIFEST_FILE,
     REPORT_FILE,
     BUNDLE_FILE,
     "disk-probe",
     "launcher.json",
+    "segments.json",
     "setup.json",
     "setup.json.tmp",
     "genesis.json",

@@ -180,7 +180,7 @@ fn resume_takes_more_or_fewer_machines() {
 }
 
 /// Starts an sshd that accepts a new key on 127.0.0.2 to 127.0.0.4, and writes `bin/ssh`, which uses that key.
-fn start_ssh_server(workspace: &Workspace, port: u16) -> Process {
+pub fn start_ssh_server(workspace: &Workspace, port: u16) -> Process {
     let root = workspace.get_path("").display().to_string();
     for name in ["host-key", "key"] {
         let mut command = Command::new("ssh-keygen");

@@ -13,6 +13,7 @@ use slotsim_results::RunDirectory;
 use crate::cluster::{Process, Workspace, assert_output, get_parent_pid, get_text, reserve_cores, wait_until};
 use crate::engine_agreement::NODE_FAULTS;
 use crate::hosts::{FREQUENT_CHECKPOINTS, create_host_options, kill_process, spawn_host};
+use crate::segments;
 use crate::store_damage::{OPTIONS, interrupt_run, read_disk_loss_counts};
 
 /// A file system at `disk`. `out` is a link to a directory on it.
@@ -359,4 +360,16 @@ fn host_that_restarts_on_a_full_disk_waits_for_space() {
     run.release_clock();
     assert_output(&last_host.wait_for_output(), 0, "");
     workspace.assert_run_is_undisturbed(&run.wait_for_output());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn run_in_segments_keeps_its_results_after_a_power_loss() {
+    let workspace = Workspace::new(28, "");
+    let disk = Disk::create(&workspace);
+    let run = workspace.spawn("run small.toml --output disk/out --segments --segment-slots 8");
+    workspace.wait_for_saved_slot(0, 20);
+    disk.inject_power_loss(Some(run));
+    segments::assert_equals_virtual_run(&workspace, &workspace.execute("resume out"));
+    assert_eq!(segments::list_first_slots(&workspace, "accepted"), [0, 8, 16, 24]);
 }

@@ -6,10 +6,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use slotsim_node::PortReservation;
 
 use crate::cluster::{Process, Workspace, assert_output, wait_until};
+use crate::host_membership::start_ssh_server;
 use crate::segment_defects::spawn_with_defect;
 use crate::segments::{
     RUN, assert_equals_virtual_run, list_first_slots, list_pids, read_attempts, wait_until_workers_are_gone,
@@ -72,9 +74,12 @@ fn workers_join_leave_vanish_and_outlast_a_killed_coordinator() {
     }
     let worker = spawn_worker(&workspace, "=last");
     wait_for_task();
+    let node_pids = list_pids(&workspace, "node-template");
     run.send_signal(Signal::SIGKILL);
     run.wait_for_output();
     let run = workspace.spawn("resume out");
+    workspace.wait_for_saved_slot(0, 1);
+    assert_eq!(list_pids(&workspace, "node-template"), node_pids);
     assert_output(&worker.wait_for_output(), 0, "");
     assert_equals_virtual_run(&workspace, &run.wait_for_output());
     assert_eq!(list_workers(&workspace, "accepted"), ["leaving", "'=last"]);
@@ -157,4 +162,35 @@ fn ssh_leaves_no_copy_of_the_program() {
     assert_equals_virtual_run(&workspace, &command.output().unwrap());
     assert_eq!(list_workers(&workspace, "accepted")[0], "127.0.0.1");
     assert_eq!(fs::read_dir(workspace.get_path("scratch")).unwrap().count(), 0);
+}
+
+#[test]
+#[ignore = "needs root and sshd"]
+fn ssh_starts_a_killed_worker_again_and_tolerates_a_machine_that_is_down() {
+    let (workspace, (options, ports)) = (Workspace::new(12, ""), create_options(1));
+    let _server = start_ssh_server(&workspace, ports.get_addresses()[0].api.port());
+    let hold_path = workspace.get_path("hold");
+    fs::write(&hold_path, "").unwrap();
+    // The remote shell gets no variable of this one.
+    fs::rename(workspace.get_path("bin/ssh"), workspace.get_path("bin/real-ssh")).unwrap();
+    let remote_command = format!("\"export SLOTSIM_CLOCK_HOLD={}; $3\"", hold_path.display());
+    write_script(
+        &workspace,
+        "bin/ssh",
+        &format!("while [ \"$1\" != -- ]; do shift; done; exec real-ssh -o BatchMode=yes \"$2\" {remote_command}"),
+    );
+    let options = options.replace("127.0.0.1", "127.0.0.2,127.0.0.9");
+    let mut command =
+        workspace.create_command(&format!("{RUN} {options} --ssh --failover-timeout 2s --host-directory"));
+    command.arg(workspace.get_path("the workers' $files"));
+    command.env("PATH", format!("{}:{}", workspace.get_path("bin").display(), std::env::var("PATH").unwrap()));
+    let run = workspace.spawn_command(command.stdout(Stdio::piped()).stderr(Stdio::piped()));
+    wait_until("the first segment has a result", || list_first_slots(&workspace, "completed") == [0]);
+    kill(Pid::from_raw(list_pids(&workspace, "worker")[0]), Signal::SIGKILL).unwrap();
+    fs::remove_file(hold_path).unwrap();
+    let output = run.wait_for_output();
+    assert_output(&output, 0, "ssh to 127.0.0.2 has ended");
+    assert_output(&output, 0, "connect to host 127.0.0.9");
+    assert_equals_virtual_run(&workspace, &output);
+    wait_until_workers_are_gone(&workspace, "the workers' $files");
 }

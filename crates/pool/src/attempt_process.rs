@@ -179,8 +179,7 @@ pub(crate) struct AttemptProcess {
     child: Option<Child>,
     directory: PathBuf,
     tracker: Arc<Mutex<StatusTracker>>,
-    /// Returns whether the result was uploaded.
-    reader: Option<thread::JoinHandle<bool>>,
+    reader: Option<thread::JoinHandle<()>>,
 }
 
 impl AttemptProcess {
@@ -192,7 +191,7 @@ impl AttemptProcess {
         (worker_directory, capacity): (&Path, usize),
         on_end: impl FnOnce() + Send + 'static,
     ) -> Result<AttemptProcess> {
-        let directory = worker_directory.join(format!("attempt-{:x}", assignment.attempt.0 & 0xff_ffff));
+        let directory = worker_directory.join(format!("attempt-{:x}", assignment.attempt.0 as u32));
         let convert_path = |path: &Path| path.to_str().map(String::from).context("the directory's path is not UTF-8");
         let start = Start {
             credentials: serde_json::to_string(credentials)?,
@@ -226,25 +225,25 @@ impl AttemptProcess {
         let tracker = self.tracker.clone();
         self.reader = Some(thread::Builder::new().spawn(move || {
             let mut reader = BufReader::new(socket);
-            let mut is_uploaded = false;
             while let Ok(update) = Update::deserialize_reader(&mut reader) {
                 match update {
                     Update::Progress { phase, completed_size } => tracker.lock().set_progress(&phase, completed_size),
                     Update::Error(error) => tracker.lock().status.error = Some(error),
-                    Update::Uploaded => is_uploaded = true,
+                    Update::Uploaded => tracker.lock().status.is_uploaded = true,
                 }
             }
             on_end();
-            is_uploaded
         })?);
         Ok(())
     }
 
     /// Gives an attempt whose process has ended without a result an error.
     pub fn detect_exit(&mut self) {
-        let Some(reader) = self.reader.take_if(|reader| reader.is_finished()) else { return };
+        if self.reader.take_if(|reader| reader.is_finished()).is_none() {
+            return;
+        }
         let exit_status = self.kill_child();
-        if !reader.join().is_ok_and(|is_uploaded| is_uploaded) {
+        if !self.tracker.lock().status.is_uploaded {
             let log =
                 String::from_utf8_lossy(&fs::read(self.directory.join(LOG_FILE)).unwrap_or_default()).into_owned();
             let lines = Vec::from_iter(log.lines().map(|line| format!("\n  {line}")));

@@ -1,5 +1,7 @@
 //! What a worker and the pool send to each other. Every request may be repeated.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::usage::{MachineTimes, ProcessTimes};
@@ -28,25 +30,33 @@ pub struct AttemptStatus {
     pub machine_times: MachineTimes,
     /// Known once the attempt has a result.
     pub process_times: Option<ProcessTimes>,
+    /// Whether a pool has confirmed the result.
+    pub is_uploaded: bool,
     /// Why the attempt has ended without a result.
     pub error: Option<String>,
 }
 
 /// The whole state of a worker. The answer lists every attempt that the worker should have.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Poll {
+pub struct Poll<T> {
     pub worker: WorkerId,
     /// For messages and tables only.
     pub name: String,
     /// How many attempts the worker runs at once.
     pub capacity: usize,
-    pub attempts: Vec<(AttemptId, AttemptStatus)>,
+    pub attempts: Vec<(Assignment<T>, AttemptStatus)>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Assignment<T> {
     pub attempt: AttemptId,
     pub task: T,
+}
+
+impl<T> Assignment<T> {
+    pub(crate) fn convert_task<U>(self, convert: impl FnOnce(T) -> io::Result<U>) -> io::Result<Assignment<U>> {
+        Ok(Assignment { attempt: self.attempt, task: convert(self.task)? })
+    }
 }
 
 /// The bytes of a result from `offset` on.
@@ -62,7 +72,7 @@ pub(crate) struct ResultChunk {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Request {
     /// Answered with the encoded tasks' `Option<Vec<Assignment>>`, which is `None` once the pool has closed.
-    Poll(Poll),
+    Poll(Poll<Vec<u8>>),
     /// Answered with the `Vec<u8>` of the input that has this name.
     ReadInput(String),
     WriteResult(ResultChunk),

@@ -63,10 +63,18 @@ pub struct Attempt {
     pub worker: WorkerId,
     pub worker_name: String,
     pub start_time: Duration,
+    /// How long it had run for an earlier queue.
+    earlier_duration: Duration,
     /// When its worker last reported it.
     pub report_time: Duration,
     progress_time: Duration,
     pub status: AttemptStatus,
+}
+
+impl Attempt {
+    fn get_seconds(&self, now: Duration) -> f64 {
+        (self.earlier_duration + now - self.start_time).as_secs_f64()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -109,11 +117,11 @@ pub struct Queue<T> {
     attempts: BTreeMap<AttemptId, Attempt>,
     next_attempt: AttemptId,
     workers: BTreeMap<WorkerId, Worker>,
-    joined_worker_count: usize,
+    joined_workers: BTreeSet<WorkerId>,
     events: Vec<Event>,
 }
 
-impl<T: Clone> Queue<T> {
+impl<T: Clone + PartialEq> Queue<T> {
     pub fn new(options: QueueOptions) -> Queue<T> {
         Queue {
             options,
@@ -122,7 +130,7 @@ impl<T: Clone> Queue<T> {
             attempts: BTreeMap::new(),
             next_attempt: options.first_attempt,
             workers: BTreeMap::new(),
-            joined_worker_count: 0,
+            joined_workers: BTreeSet::new(),
             events: Vec::new(),
         }
     }
@@ -185,10 +193,10 @@ impl<T: Clone> Queue<T> {
     }
 
     /// Returns every attempt that the worker should have. The next poll thus repairs the loss of an answer.
-    pub fn handle_poll(&mut self, now: Duration, poll: Poll) -> Vec<Assignment<T>> {
+    pub fn handle_poll(&mut self, now: Duration, poll: Poll<T>) -> Vec<Assignment<T>> {
         let Poll { worker: id, name, capacity, attempts } = poll;
+        let is_new = self.joined_workers.insert(id);
         let worker = self.workers.entry(id).or_insert_with(|| {
-            self.joined_worker_count += 1;
             let (backoff_end_time, latest_result) = Default::default();
             Worker {
                 name,
@@ -205,10 +213,14 @@ impl<T: Clone> Queue<T> {
         for attempt in self.attempts.values_mut().filter(|attempt| has_returned && attempt.worker == id) {
             attempt.progress_time = now;
         }
-        for (attempt, status) in attempts {
-            self.update_attempt(now, attempt, status);
+        for (assignment, status) in attempts {
+            if is_new && status.error.is_none() && !status.is_uploaded {
+                self.adopt_attempt(now, id, &assignment, &status);
+            }
+            self.update_attempt(now, assignment.attempt, status);
         }
         self.cancel_superseded_attempts(id);
+        self.remove_failed_tasks(now);
         self.start_attempts(now);
         let attempts = self.attempts.iter().filter(|(_, attempt)| attempt.worker == id);
         attempts.map(|(&attempt, it)| Assignment { attempt, task: self.get_task(it.task).clone() }).collect()
@@ -221,7 +233,7 @@ impl<T: Clone> Queue<T> {
         self.update_attempt(now, id, status);
         let Some(attempt) = self.attempts.remove(&id) else { return Some(Outcome::Failed) };
         let TaskOptions { priority, size, .. } = self.tasks[task.0].options;
-        let unit_time = (now - attempt.start_time).as_secs_f64() / (size + self.options.setup_size).max(1) as f64;
+        let unit_time = attempt.get_seconds(now) / (size + self.options.setup_size).max(1) as f64;
         let worker = self.workers.get_mut(&attempt.worker).expect("an attempt ends with its worker");
         (worker.failure_count, worker.latest_result) = (0, Some((now, unit_time)));
         let outcome = if self.open_tasks.remove(&(priority, task)) { Outcome::Completed } else { Outcome::Duplicate };
@@ -252,6 +264,10 @@ impl<T: Clone> Queue<T> {
             let error = Some(format!("no progress for {stall_timeout:?}{phase}"));
             self.update_attempt(now, id, AttemptStatus { error, ..status });
         }
+        self.remove_failed_tasks(now);
+    }
+
+    fn remove_failed_tasks(&mut self, now: Duration) {
         let failed_tasks =
             self.open_tasks.iter().map(|&(_, task)| task).filter(|&task| self.has_failed_everywhere(now, task));
         for task in Vec::from_iter(failed_tasks) {
@@ -270,6 +286,32 @@ impl<T: Clone> Queue<T> {
     fn end_attempts(&mut self, outcome: Outcome, is_selected: impl Fn(&Attempt) -> bool) {
         let attempts = self.attempts.extract_if(.., |_, attempt| is_selected(attempt));
         self.events.extend(attempts.map(|(_, attempt)| Event::AttemptEnded(attempt, outcome)));
+    }
+
+    /// Continues an attempt that an earlier queue has started, if this one has the same task.
+    fn adopt_attempt(&mut self, now: Duration, worker: WorkerId, assignment: &Assignment<T>, status: &AttemptStatus) {
+        let mut tasks = self.open_tasks.iter().map(|&(_, task)| task);
+        let Some(task) = tasks.find(|&task| *self.get_task(task) == assignment.task) else { return };
+        // Another worker may have polled first, and got the task.
+        self.end_attempts(Outcome::Cancelled, |it| it.task == task && it.status.completed_size < status.completed_size);
+        let earlier_duration = Duration::from_millis(status.phases.iter().map(|phase| phase.duration_ms).sum());
+        self.attempts
+            .insert(assignment.attempt, Attempt { earlier_duration, ..self.create_attempt(now, task, worker) });
+    }
+
+    fn create_attempt(&self, now: Duration, task: TaskId, worker: WorkerId) -> Attempt {
+        let (worker_name, status, earlier_duration) =
+            (self.workers[&worker].name.clone(), AttemptStatus::default(), Duration::ZERO);
+        Attempt {
+            task,
+            worker,
+            worker_name,
+            start_time: now,
+            earlier_duration,
+            report_time: now,
+            progress_time: now,
+            status,
+        }
     }
 
     fn cancel_superseded_attempts(&mut self, worker: WorkerId) {
@@ -315,7 +357,7 @@ impl<T: Clone> Queue<T> {
         };
         let healthy_workers = BTreeSet::from_iter(failures.iter().filter(is_healthy).map(|failure| failure.worker));
         let have_all_joined =
-            self.joined_worker_count >= self.options.expected_worker_count || now >= self.options.stall_timeout;
+            self.joined_workers.len() >= self.options.expected_worker_count || now >= self.options.stall_timeout;
         healthy_workers.len() >= MAX_HEALTHY_FAILURE_COUNT
             || (have_all_joined
                 && failures.len() >= MAX_FAILURE_COUNT

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
 use slotsim_channel::{ServiceKey, serve_requests};
 
-use crate::messages::{Assignment, AttemptId, Request, ResultChunk, WorkerId};
+use crate::messages::{Assignment, AttemptId, Poll, Request, ResultChunk, WorkerId};
 use crate::queue::{Attempt, Event, Outcome, Queue, QueueOptions, TaskId};
 
 /// The queue's time advances by at most this between two readings, so a suspension of the pool's process is no timeout.
@@ -20,7 +20,7 @@ const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the tasks of a pool mean. The methods run on the threads of the workers' connections.
 pub trait Job: Send + Sync + 'static {
-    type Task: Clone + Send + BorshSerialize;
+    type Task: Clone + PartialEq + Send + BorshSerialize + BorshDeserialize;
     type Output: Send;
 
     /// Returns data that workers need. A name must always give the same bytes, because workers cache them.
@@ -67,7 +67,7 @@ impl<J: Job> State<J> {
 }
 
 struct Shared<J: Job> {
-    job: Arc<J>,
+    job: J,
     state: Mutex<State<J>>,
     event_added: Condvar,
 }
@@ -78,8 +78,7 @@ pub struct Pool<J: Job> {
 }
 
 impl<J: Job> Pool<J> {
-    /// Serves the workers that have `key` until the process ends.
-    pub fn start(listener: TcpListener, key: ServiceKey, options: QueueOptions, job: Arc<J>) -> Pool<J> {
+    pub fn new(options: QueueOptions, job: J) -> Pool<J> {
         let state = State {
             queue: Queue::new(options),
             time: Duration::ZERO,
@@ -88,10 +87,14 @@ impl<J: Job> Pool<J> {
             events: VecDeque::new(),
             is_closed: false,
         };
-        let shared = Arc::new(Shared { job, state: Mutex::new(state), event_added: Condvar::new() });
-        let pool = Pool { shared: shared.clone() };
+        Pool { shared: Arc::new(Shared { job, state: Mutex::new(state), event_added: Condvar::new() }) }
+    }
+
+    /// Serves the workers that have `key` until the process ends. Those of an earlier pool keep their attempts of the tasks
+    /// that have been added by now.
+    pub fn serve_workers(&self, listener: TcpListener, key: ServiceKey) {
+        let shared = self.shared.clone();
         serve_requests(listener, key, None, move |request| shared.handle_request(request));
-        pool
     }
 
     /// No worker is answered while the result exists.
@@ -142,19 +145,13 @@ impl<J: Job> Drop for Pool<J> {
 impl<J: Job> Shared<J> {
     fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
         match request {
-            Request::Poll(poll) => {
-                let mut state = self.state.lock();
-                let now = state.read_time();
-                let assignments = (!state.is_closed).then(|| state.queue.handle_poll(now, poll));
-                drop(state);
-                let encode_task =
-                    |it: Assignment<J::Task>| Ok(Assignment { attempt: it.attempt, task: borsh::to_vec(&it.task)? });
-                encode_response(
-                    assignments.map(|it| it.into_iter().map(encode_task).collect::<Result<Vec<_>>>()).transpose(),
-                )
-            }
+            Request::Poll(poll) => encode_response(self.handle_poll(poll)),
             Request::ReadInput(name) => encode_response(self.job.read_input(&name)),
-            Request::WriteResult(chunk) => encode_response(self.add_chunk(chunk)),
+            Request::WriteResult(chunk) => {
+                // The attempt sends the chunk again, until its worker's first poll has made it known or the worker ends it.
+                ensure!(self.state.lock().queue.get_attempt(chunk.attempt).is_some(), "the pool has no such attempt");
+                encode_response(self.add_chunk(chunk))
+            }
             Request::Leave { worker, name, error } => {
                 let mut state = self.state.lock();
                 state.queue.remove_worker(worker);
@@ -163,6 +160,22 @@ impl<J: Job> Shared<J> {
                 encode_response(Ok(()))
             }
         }
+    }
+
+    fn handle_poll(
+        &self,
+        Poll { worker, name, capacity, attempts }: Poll<Vec<u8>>,
+    ) -> Result<Option<Vec<Assignment<Vec<u8>>>>> {
+        let decode_task =
+            |(it, status): (Assignment<Vec<u8>>, _)| Ok((it.convert_task(|bytes| borsh::from_slice(&bytes))?, status));
+        let attempts = attempts.into_iter().map(decode_task).collect::<Result<_>>()?;
+        let mut state = self.state.lock();
+        if state.is_closed {
+            return Ok(None);
+        }
+        let now = state.read_time();
+        let assignments = state.queue.handle_poll(now, Poll { worker, name, capacity, attempts }).into_iter();
+        Ok(Some(assignments.map(|it| it.convert_task(|task| borsh::to_vec(&task))).collect::<Result<_, _>>()?))
     }
 
     fn add_chunk(&self, ResultChunk { attempt, offset, bytes, final_status }: ResultChunk) -> Result<()> {

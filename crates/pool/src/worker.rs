@@ -71,7 +71,7 @@ impl Worker<'_> {
             .with_context(|| format!("cannot create a directory in {}", options.directory.display()))?;
         let capacity = (options.compute_capacity)(&setup)?;
         thread::scope(|scope| {
-            let mut table = AttemptTable::<AttemptProcess>::new(self.id, options.name.clone(), capacity);
+            let mut table = AttemptTable::<Vec<u8>, AttemptProcess>::new(self.id, options.name.clone(), capacity);
             loop {
                 let create_poll = || {
                     table.iter_processes().for_each(|(_, process)| process.detect_exit());
@@ -87,13 +87,16 @@ impl Worker<'_> {
                     scope.spawn(move || drop(process));
                 }
                 for assignment in changes.new_assignments {
-                    let (attempt, command, main_thread) =
-                        (assignment.attempt, (options.create_command)(), thread::current());
-                    let placement = (directory.path(), capacity);
-                    let wake_worker = move || main_thread.unpark();
-                    let process =
-                        AttemptProcess::start(command, &options.credentials, assignment, placement, wake_worker)?;
-                    table.insert_process(attempt, process);
+                    let (command, main_thread) = ((options.create_command)(), thread::current());
+                    let (placement, wake_worker) = ((directory.path(), capacity), move || main_thread.unpark());
+                    let process = AttemptProcess::start(
+                        command,
+                        &options.credentials,
+                        assignment.clone(),
+                        placement,
+                        wake_worker,
+                    )?;
+                    table.insert_process(assignment, process);
                 }
                 thread::park_timeout(POLL_INTERVAL);
             }

@@ -60,8 +60,7 @@ impl Coordinator<'_> {
         while !interrupt.load(Ordering::Relaxed) {
             self.drop_mismatched_boundaries()?;
             self.extend_segments()?;
-            let segments = self.state.segments.get_segments().iter();
-            self.tasks.add_missing_tasks(self.pool, segments.take_while(|it| it.slots.start < self.required_end_slot));
+            self.tasks.add_missing_tasks(self.pool, &self.state.segments, self.required_end_slot);
             self.publish_records();
             let next_slot = self.merging.merge.get_next_slot();
             let segment = self.state.segments.find_settled_segment(next_slot, self.required_end_slot).cloned();
@@ -69,7 +68,10 @@ impl Coordinator<'_> {
             let has_ended = segment.map_or(Ok(false), |segment| self.check_segment(&segment))?;
             if has_ended || self.pool.read_time() >= progress_time + PROGRESS_INTERVAL {
                 progress_time = self.pool.read_time();
-                self.report_progress();
+                // The time left must not include the wait for the first worker.
+                if self.workers.has_had_worker() {
+                    self.report_progress();
+                }
                 self.log.write_changes(self.files)?;
             }
             if has_ended {

@@ -11,7 +11,7 @@ use crate::files::SegmentFiles;
 use crate::segment_list::{ResultHashes, describe_slots};
 use crate::task::TaskResult;
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct SegmentTask {
     pub slots: Range<Slot>,
     pub is_guided: bool,

@@ -6,12 +6,13 @@ use std::time::Instant;
 use anyhow::Result;
 use serde_json::json;
 use slotsim_channel::generate_random_bytes;
+use slotsim_control::job_control::watch_directory;
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::Plan;
 use slotsim_control::setup::parse_scenario;
 use slotsim_live::{Notification, RunOptions, StartError, create_recorder_options, remove_program_copy};
 use slotsim_pool::{AttemptId, Credentials, Pool, ProcessTimes, QueueOptions};
-use slotsim_results::{EngineReport, RunDirectory, SegmentCounts, Summary, get_build_id};
+use slotsim_results::{DirectoryIdentity, EngineReport, RunDirectory, SegmentCounts, Summary, get_build_id};
 
 use crate::attempt_log::AttemptLog;
 use crate::coordinator::Coordinator;
@@ -22,6 +23,7 @@ use crate::merging::Merging;
 use crate::plan_feed::PlanFeed;
 use crate::record_api::{RecordApi, STORE_DIRECTORY};
 use crate::run_state::RunState;
+use crate::schedule::Schedule;
 use crate::task_set::TaskSet;
 use crate::worker::WorkerFile;
 use crate::worker_watch::WorkerWatch;
@@ -45,6 +47,8 @@ impl Session<'_> {
         let Session { directory, plan, mut state, setup: Setup { run, service_key: key, .. }, placement, started_at } =
             self;
         let (files, layout) = (SegmentFiles::new(directory), Layout::new(directory.get_path())?);
+        let identity = Arc::new(DirectoryIdentity::read(directory.get_path())?);
+        watch_directory(&identity);
         let scenario = parse_scenario(&run.genesis.get_effective_scenario())?;
         let (listener, addresses) = open_listener(&plan.hosts, state.port).map_err(StartError::from)?;
         let worker_file = WorkerFile { credentials: Credentials { addresses, key }, build_id: get_build_id()? };
@@ -56,19 +60,21 @@ impl Session<'_> {
             first_attempt: AttemptId(u64::from_le_bytes(generate_random_bytes()?)),
         };
         let mut log = AttemptLog::open(directory, started_at.elapsed());
-        files.remove_directory(WORKERS_DIRECTORY)?;
-        announce_workers(&files, &placement, &worker_file, directory, notify)?;
-        let processes = WorkerProcesses::start(placement, layout.clone(), &worker_file).map_err(StartError::from)?;
-        let mut workers = WorkerWatch::new(processes, plan.host_timeout);
-        // It is dropped before the workers, which then exit.
-        let pool = Pool::start(listener, key, queue_options, Arc::new(SegmentJob(files.clone())));
-
+        let pool = Pool::new(queue_options, SegmentJob(files.clone()));
         let has_end_boundary = state.load_results(&files);
         let recorder_options =
             create_recorder_options(&scenario, &run.genesis, scenario.create_shared_fault_schedule())?;
         let mut api = Some(RecordApi::start(&files, &run.genesis, recorder_options.backend.clone())?);
         let mut merging = Merging::create(directory, &recorder_options)?;
         let end_slot = scenario.get_final_slot() + 1;
+        let mut tasks = TaskSet::new(plan.failover_timeout);
+        tasks.add_missing_tasks(&pool, &state.segments, end_slot);
+        pool.serve_workers(listener, key);
+
+        files.remove_directory(WORKERS_DIRECTORY)?;
+        announce_workers(&files, &placement, &worker_file, &state, directory, notify)?;
+        let processes = WorkerProcesses::start(placement, layout.clone(), &worker_file).map_err(StartError::from)?;
+        let mut workers = WorkerWatch::new(processes, plan.host_timeout);
         let coordinator = Coordinator {
             directory,
             files: &files,
@@ -77,7 +83,7 @@ impl Session<'_> {
             pool: &pool,
             workers: &mut workers,
             plan: PlanFeed::new(&files, &run, &scenario, end_slot, !has_end_boundary),
-            tasks: TaskSet::new(plan.failover_timeout),
+            tasks,
             merging: &mut merging,
             log: &mut log,
             api: &mut api,
@@ -134,11 +140,18 @@ fn announce_workers(
     files: &SegmentFiles,
     placement: &Placement,
     worker_file: &WorkerFile,
+    state: &RunState,
     directory: &RunDirectory,
     notify: &mut dyn FnMut(Notification),
 ) -> Result<()> {
     let message = match placement {
-        Placement::Local => return Ok(()),
+        Placement::Local => {
+            let Schedule { max_slot_count, parallel_task_count, .. } = state.schedule;
+            notify(Notification::Notice(format!(
+                "segments have up to {max_slot_count} slots; this machine runs {parallel_task_count} at once"
+            )));
+            return Ok(());
+        }
         Placement::Launched(launcher) => format!("starting the workers with: {}", launcher.method.get_command()),
         Placement::Manual => format!(
             "waiting for workers, as there is no --launcher or --ssh. Copy {} to each machine, and run there: slotsim worker {WORKER_FILE}",

@@ -8,7 +8,7 @@ use slotsim_pool::{Pool, TaskId, TaskOptions, WorkerId};
 use slotsim_types::Slot;
 
 use crate::job::{SegmentJob, SegmentTask};
-use crate::segment_list::Segment;
+use crate::segment_list::{Segment, SegmentList};
 
 pub struct TaskSet {
     node_timeout: Duration,
@@ -51,7 +51,9 @@ impl TaskSet {
         }
     }
 
-    pub fn add_missing_tasks<'a>(&mut self, pool: &Pool<SegmentJob>, segments: impl Iterator<Item = &'a Segment>) {
+    /// Covers the segments that start before `required_end_slot`.
+    pub fn add_missing_tasks(&mut self, pool: &Pool<SegmentJob>, segments: &SegmentList, required_end_slot: Slot) {
+        let segments = segments.get_segments().iter().take_while(|segment| segment.slots.start < required_end_slot);
         for Segment { slots, is_guided, .. } in segments.filter(|segment| segment.hashes.is_none()) {
             self.current_tasks.entry((slots.start, slots.end)).or_insert_with(|| {
                 let node_timeout_ms = self.node_timeout.as_millis() as u64;

@@ -29,6 +29,10 @@ impl WorkerWatch {
         WorkerWatch { processes, timeout, contact_time: None, error: None, reported_worker_count: 0 }
     }
 
+    pub fn has_had_worker(&self) -> bool {
+        self.contact_time.is_some()
+    }
+
     fn is_local(&self) -> bool {
         matches!(self.processes.placement, Placement::Local)
     }

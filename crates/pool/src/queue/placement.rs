@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::{Attempt, Queue, TaskId};
-use crate::messages::{AttemptStatus, WorkerId};
+use crate::messages::WorkerId;
 
 /// A worker that takes this many times as long as the median one gets only tasks that it can complete before the queue is empty.
 const SLOWDOWN_FACTOR: f64 = 2.0;
@@ -14,7 +14,7 @@ const MIN_DUPLICATE_GAIN: f64 = 1.2;
 /// The number of attempts of each worker that can start another.
 type Loads = BTreeMap<WorkerId, usize>;
 
-impl<T: Clone> Queue<T> {
+impl<T: Clone + PartialEq> Queue<T> {
     /// Duplicates the tasks that would end long after all others, and then gives each waiting task to the least loaded worker.
     pub(super) fn start_attempts(&mut self, now: Duration) {
         let available_workers = self.workers.iter().filter(|(_, it)| it.is_responsive && now >= it.backoff_end_time);
@@ -107,8 +107,7 @@ impl<T: Clone> Queue<T> {
         let mut remaining_times = BTreeMap::<TaskId, f64>::new();
         for attempt in self.iter_running_attempts() {
             let (size, completed_size) = (self.tasks[attempt.task.0].options.size, attempt.status.completed_size);
-            let unit_time =
-                (now - attempt.start_time).as_secs_f64() / (self.options.setup_size + completed_size + 1) as f64;
+            let unit_time = attempt.get_seconds(now) / (self.options.setup_size + completed_size + 1) as f64;
             // The time since the latest progress bounds the estimate for an attempt that hangs just before its end.
             let remaining_time = f64::max(
                 unit_time * size.saturating_sub(completed_size) as f64,
@@ -124,10 +123,7 @@ impl<T: Clone> Queue<T> {
     }
 
     fn start_attempt(&mut self, now: Duration, task: TaskId, worker: WorkerId, loads: &mut Loads) {
-        let (worker_name, status) = (self.workers[&worker].name.clone(), AttemptStatus::default());
-        let attempt =
-            Attempt { task, worker, worker_name, start_time: now, report_time: now, progress_time: now, status };
-        self.attempts.insert(self.next_attempt, attempt);
+        self.attempts.insert(self.next_attempt, self.create_attempt(now, task, worker));
         self.next_attempt.0 = self.next_attempt.0.wrapping_add(1);
         loads.entry(worker).and_modify(|load| *load += 1);
         loads.retain(|worker, load| *load < self.workers[worker].capacity);

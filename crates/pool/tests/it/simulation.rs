@@ -32,13 +32,14 @@ impl Process {
             completed_size,
             progress_count: self.work as u64,
             error: self.error.clone(),
+            is_uploaded: self.is_uploaded,
             ..Default::default()
         }
     }
 }
 
 struct Worker {
-    table: AttemptTable<Process>,
+    table: AttemptTable<usize, Process>,
     capacity: usize,
     speed: f64,
     has_full_disk: bool,
@@ -50,6 +51,8 @@ struct Simulation {
     random: Rng,
     now: Duration,
     queue: Queue<usize>,
+    /// The time of the queue starts here.
+    queue_start_time: Duration,
     workers: Vec<Worker>,
     open_tasks: BTreeSet<TaskId>,
     /// It fails on every worker.
@@ -59,23 +62,48 @@ struct Simulation {
     failures: BTreeMap<usize, String>,
 }
 
+fn create_queue(
+    worker_count: usize,
+    first_id: u64,
+    tasks: impl Iterator<Item = usize>,
+) -> (Queue<usize>, BTreeSet<TaskId>) {
+    let mut queue = Queue::new(QueueOptions {
+        worker_timeout: WORKER_TIMEOUT,
+        stall_timeout: STALL_TIMEOUT,
+        expected_worker_count: worker_count,
+        setup_size: SETUP_SIZE,
+        first_attempt: AttemptId(first_id),
+    });
+    let add_task =
+        |index| queue.add_task(index, TaskOptions { priority: index as u64, size: TASK_SIZE, avoided_worker: None });
+    let open_tasks = tasks.map(add_task).collect();
+    (queue, open_tasks)
+}
+
 impl Simulation {
+    /// Replaces the queue, as the next process of its owner does.
+    fn restart_queue(&mut self) {
+        self.queue_start_time = self.now;
+        let tasks = Vec::from_iter(self.open_tasks.iter().map(|&task| *self.queue.get_task(task)));
+        (self.queue, self.open_tasks) = create_queue(self.workers.len(), self.random.u64(..), tasks.into_iter());
+    }
+
     fn new(seed: u64, worker_count: usize, task_count: usize) -> Simulation {
-        let mut queue = Queue::new(QueueOptions {
-            worker_timeout: WORKER_TIMEOUT,
-            stall_timeout: STALL_TIMEOUT,
-            expected_worker_count: worker_count,
-            setup_size: SETUP_SIZE,
-            first_attempt: AttemptId(u64::MAX - 5),
-        });
-        let add_task = |index| {
-            queue.add_task(index, TaskOptions { priority: index as u64, size: TASK_SIZE, avoided_worker: None })
-        };
-        let open_tasks = (0..task_count).map(add_task).collect();
-        let (now, workers, faulty_task, message_loss, outcomes, failures) = Default::default();
+        let (queue, open_tasks) = create_queue(worker_count, u64::MAX - 5, 0..task_count);
+        let (now, queue_start_time, workers, faulty_task, message_loss, outcomes, failures) = Default::default();
         let random = Rng::with_seed(seed);
-        let mut simulation =
-            Simulation { random, now, queue, workers, open_tasks, faulty_task, message_loss, outcomes, failures };
+        let mut simulation = Simulation {
+            random,
+            now,
+            queue,
+            queue_start_time,
+            workers,
+            open_tasks,
+            faulty_task,
+            message_loss,
+            outcomes,
+            failures,
+        };
         (0..worker_count).for_each(|_| simulation.add_worker(1));
         simulation
     }
@@ -100,19 +128,21 @@ impl Simulation {
             } else if self.faulty_task == Some(process.task) && process.work >= 10.0 {
                 process.error = Some("the true error".into());
             } else if process.work >= TASK_TIME.as_secs_f64() && !process.is_uploaded && is_delivered() {
-                self.queue.handle_result(now, attempt, process.get_status());
-                process.is_uploaded = is_delivered();
+                process.is_uploaded =
+                    self.queue.handle_result(now - self.queue_start_time, attempt, process.get_status()).is_some()
+                        && is_delivered();
             }
         }
         if !is_delivered() {
             return;
         }
-        let assignments = self.queue.handle_poll(now, worker.table.create_poll(Process::get_status));
+        let assignments =
+            self.queue.handle_poll(now - self.queue_start_time, worker.table.create_poll(Process::get_status));
         if is_delivered() {
             for assignment in worker.table.apply_assignments(assignments).new_assignments {
                 let process =
                     Process { task: assignment.task, work: 0.0, is_hung: false, is_uploaded: false, error: None };
-                worker.table.insert_process(assignment.attempt, process);
+                worker.table.insert_process(assignment, process);
             }
             assert!(worker.table.iter_processes().count() <= worker.capacity);
         }
@@ -121,10 +151,15 @@ impl Simulation {
     /// Runs until every task has a result or has failed, and returns the time.
     fn run_to_end(&mut self, mut inject_failures: impl FnMut(&mut Simulation)) -> Duration {
         while !self.open_tasks.is_empty() {
-            assert!(self.now < TIME_LIMIT, "the tasks {:?} have not ended", self.open_tasks);
+            assert!(
+                self.now < TIME_LIMIT,
+                "the tasks {:?} have not ended after {:?}",
+                self.open_tasks,
+                self.outcomes.last_chunk::<8>()
+            );
             inject_failures(self);
             (0..self.workers.len()).for_each(|index| self.advance_worker(index));
-            self.queue.handle_time(self.now);
+            self.queue.handle_time(self.now - self.queue_start_time);
             for event in self.queue.take_events() {
                 match event {
                     Event::AttemptEnded(attempt, outcome) => {
@@ -179,7 +214,13 @@ fn random_failures_cost_only_time_and_only_a_faulty_task_fails() {
         let mut simulation = Simulation::new(seed, 1 + seed as usize % 9, 30);
         simulation.message_loss = 0.1 * (seed % 4) as f64;
         simulation.faulty_task = (seed % 5 == 0).then_some(seed as usize % 29);
-        simulation.run_to_end(Simulation::inject_random_failure);
+        let restart_time = STEP * simulation.random.u32(..400);
+        simulation.run_to_end(|simulation| {
+            simulation.inject_random_failure();
+            if simulation.now == restart_time {
+                simulation.restart_queue();
+            }
+        });
         assert_eq!(
             Vec::from_iter(simulation.failures.keys().copied()),
             simulation.faulty_task.as_slice(),
@@ -227,6 +268,18 @@ fn slow_worker_gets_no_task_that_it_would_complete_last() {
     simulation.workers[0].speed = 0.25;
     simulation.run_to_end(|_| ());
     assert_eq!(simulation.outcomes.len(), 20, "{:?}", simulation.outcomes);
+}
+
+#[test]
+fn attempts_outlast_their_queue() {
+    let mut simulation = Simulation::new(0, 8, 16);
+    let end_time = simulation.run_to_end(|simulation| {
+        if simulation.now == TASK_TIME / 2 {
+            simulation.restart_queue();
+        }
+    });
+    assert!(end_time <= 2 * (TASK_TIME + 2 * STEP), "{end_time:?}");
+    assert_eq!(simulation.outcomes.len(), 16);
 }
 
 #[test]
