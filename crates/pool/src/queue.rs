@@ -11,6 +11,7 @@ use crate::messages::{Assignment, AttemptId, AttemptStatus, Poll, WorkerId};
 const MAX_FAILURE_COUNT: usize = 5;
 /// A task is given up once it has failed on this many workers that have completed another task since.
 const MAX_HEALTHY_FAILURE_COUNT: usize = 3;
+const MAX_REPORTED_ERROR_COUNT: usize = 2;
 /// After a failure a worker gets no task for this time, which doubles with each further failure in a row.
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
@@ -79,8 +80,8 @@ impl Attempt {
 
 #[derive(Clone, Debug)]
 pub enum Event {
-    AttemptEnded(Attempt, Outcome),
-    /// The task has failed everywhere, and is removed. `error` is that of the attempt that got furthest.
+    AttemptEnded(Box<Attempt>, Outcome),
+    /// The task has failed everywhere, and is removed. `error` has the errors of the attempts that got furthest.
     TaskFailed {
         task: TaskId,
         error: String,
@@ -237,7 +238,7 @@ impl<T: Clone + PartialEq> Queue<T> {
         let worker = self.workers.get_mut(&attempt.worker).expect("an attempt ends with its worker");
         (worker.failure_count, worker.latest_result) = (0, Some((now, unit_time)));
         let outcome = if self.open_tasks.remove(&(priority, task)) { Outcome::Completed } else { Outcome::Duplicate };
-        self.events.push(Event::AttemptEnded(attempt, outcome));
+        self.events.push(Event::AttemptEnded(attempt.into(), outcome));
         Some(outcome)
     }
 
@@ -271,9 +272,7 @@ impl<T: Clone + PartialEq> Queue<T> {
         let failed_tasks =
             self.open_tasks.iter().map(|&(_, task)| task).filter(|&task| self.has_failed_everywhere(now, task));
         for task in Vec::from_iter(failed_tasks) {
-            let get_progress = |it: &&Attempt| (it.status.phases.len(), it.status.completed_size);
-            let attempt = self.tasks[task.0].failures.iter().max_by_key(get_progress).expect("the task has failed");
-            let error = format!("{} (on {})", attempt.status.error.as_deref().unwrap_or_default(), attempt.worker_name);
+            let error = describe_failures(&self.tasks[task.0].failures);
             self.remove_task(task);
             self.events.push(Event::TaskFailed { task, error });
         }
@@ -285,7 +284,7 @@ impl<T: Clone + PartialEq> Queue<T> {
 
     fn end_attempts(&mut self, outcome: Outcome, is_selected: impl Fn(&Attempt) -> bool) {
         let attempts = self.attempts.extract_if(.., |_, attempt| is_selected(attempt));
-        self.events.extend(attempts.map(|(_, attempt)| Event::AttemptEnded(attempt, outcome)));
+        self.events.extend(attempts.map(|(_, attempt)| Event::AttemptEnded(attempt.into(), outcome)));
     }
 
     /// Continues an attempt that an earlier queue has started, if this one has the same task.
@@ -336,7 +335,7 @@ impl<T: Clone + PartialEq> Queue<T> {
             worker.backoff_end_time = now + MAX_BACKOFF.min(MIN_BACKOFF * (1 << worker.failure_count.min(16)));
             worker.failure_count += 1;
             self.tasks[attempt.task.0].failures.push(attempt.clone());
-            self.events.push(Event::AttemptEnded(attempt, Outcome::Failed));
+            self.events.push(Event::AttemptEnded(attempt.into(), Outcome::Failed));
         }
     }
 
@@ -364,4 +363,16 @@ impl<T: Clone + PartialEq> Queue<T> {
                 && !self.workers.is_empty()
                 && self.workers.keys().all(|&worker| self.count_failures(task, worker) >= 2))
     }
+}
+
+/// An error of the task itself comes no earlier than that of a broken worker, so the furthest attempts come first.
+fn describe_failures(failures: &[Attempt]) -> String {
+    let mut failures = Vec::from_iter(failures);
+    failures.sort_by_key(|attempt| std::cmp::Reverse((attempt.status.phases.len(), attempt.status.completed_size)));
+    let mut errors = BTreeSet::new();
+    let texts = failures.into_iter().filter_map(|attempt| {
+        let error = attempt.status.error.as_ref().filter(|&error| errors.insert(error))?;
+        Some(format!("{error} (on {})", attempt.worker_name))
+    });
+    Vec::from_iter(texts.take(MAX_REPORTED_ERROR_COUNT)).join("; also: ")
 }

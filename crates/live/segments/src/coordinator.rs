@@ -56,7 +56,7 @@ impl Coordinator<'_> {
     }
 
     fn run_loop(&mut self, interrupt: &AtomicBool) -> Result<bool> {
-        let mut progress_time = Duration::ZERO;
+        let (mut progress_time, mut has_started) = (Duration::ZERO, false);
         while !interrupt.load(Ordering::Relaxed) {
             self.drop_mismatched_boundaries()?;
             self.extend_segments()?;
@@ -68,8 +68,9 @@ impl Coordinator<'_> {
             let has_ended = segment.map_or(Ok(false), |segment| self.check_segment(&segment))?;
             if has_ended || self.pool.read_time() >= progress_time + PROGRESS_INTERVAL {
                 progress_time = self.pool.read_time();
-                // The time left must not include the wait for the first worker.
-                if self.workers.has_had_worker() {
+                // The time left follows from the rate since the first report, which must not include the start.
+                has_started |= has_ended || self.pool.lock_queue().sum_completed_size() > 0;
+                if has_started {
                     self.report_progress();
                 }
                 self.log.write_changes(self.files)?;

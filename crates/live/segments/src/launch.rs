@@ -164,8 +164,10 @@ impl WorkerProcesses {
 
 impl Drop for WorkerProcesses {
     fn drop(&mut self) {
-        // A paused worker must clean up too.
-        self.send_signal(Signal::SIGCONT);
+        if matches!(self.placement, Placement::Local) {
+            // A paused worker must clean up too.
+            self.send_signal(Signal::SIGCONT);
+        }
         for (timeout, signal) in STOP_TIMEOUTS {
             let started_at = Instant::now();
             while self.is_running() && started_at.elapsed() < timeout {

@@ -12,6 +12,8 @@ use crate::launch::{Placement, WorkerProcesses};
 
 /// The run stops once each process has ended this often without a result in between.
 const MAX_EXIT_COUNT: u32 = 8;
+/// One line covers the workers that join or leave within this time.
+const REPORT_DELAY: Duration = Duration::from_secs(2);
 
 pub struct WorkerWatch {
     pub processes: WorkerProcesses,
@@ -21,16 +23,14 @@ pub struct WorkerWatch {
     contact_time: Option<Duration>,
     /// The latest that a worker has reported.
     error: Option<String>,
-    reported_worker_count: usize,
+    worker_count: usize,
+    /// When to print `worker_count`, which has changed.
+    report_time: Option<Duration>,
 }
 
 impl WorkerWatch {
     pub fn new(processes: WorkerProcesses, timeout: Duration) -> WorkerWatch {
-        WorkerWatch { processes, timeout, contact_time: None, error: None, reported_worker_count: 0 }
-    }
-
-    pub fn has_had_worker(&self) -> bool {
-        self.contact_time.is_some()
+        WorkerWatch { processes, timeout, contact_time: None, error: None, worker_count: 0, report_time: None }
     }
 
     fn is_local(&self) -> bool {
@@ -69,9 +69,10 @@ impl WorkerWatch {
         if !capacities.is_empty() {
             self.contact_time = Some(now);
         }
-        // One line covers the workers that start together.
-        if !self.is_local() && capacities.len() >= (2 * self.reported_worker_count).max(1) {
-            self.reported_worker_count = capacities.len();
+        if std::mem::replace(&mut self.worker_count, capacities.len()) != capacities.len() && !self.is_local() {
+            self.report_time.get_or_insert(now + REPORT_DELAY);
+        }
+        if self.report_time.take_if(|time| *time <= now).is_some() {
             let task_count: usize = capacities.iter().sum();
             notify(Notification::Notice(format!(
                 "workers: {}, which run {task_count} tasks at once",

@@ -226,10 +226,7 @@ fn random_failures_cost_only_time_and_only_a_faulty_task_fails() {
             simulation.faulty_task.as_slice(),
             "seed {seed}"
         );
-        assert!(
-            simulation.failures.values().all(|error| error.contains("true error") || error.contains("no progress")),
-            "seed {seed}"
-        );
+        assert!(simulation.failures.values().all(|error| error.contains("true error")), "seed {seed}");
         outcomes.extend(simulation.outcomes.into_iter().map(|(_, outcome)| outcome));
     }
     for outcome in [Outcome::Duplicate, Outcome::Failed, Outcome::Lost, Outcome::Cancelled] {
