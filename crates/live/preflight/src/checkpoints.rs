@@ -20,8 +20,8 @@ const STORED_CHECKPOINT_COUNT: f64 = 2.0;
 const MAX_HELD_PART_COUNT: f64 = 3.0;
 /// The nodes' states, their encoding, and the compressed objects.
 const MEMORY_COPY_COUNT: f64 = 3.0;
-/// The chain entries from which a lost store is regenerated.
-const CATALOG_BYTES_PER_SLOT: f64 = 1500.0;
+/// The chain entries and the states from which a lost store is regenerated.
+const CATALOG_BYTES_PER_SLOT: f64 = 3100.0;
 
 /// Returns the nanoseconds of wall time for which a store keeps what it deletes or loses: up to two checkpoint intervals. A shorter
 /// interval than the default does not count, because a checkpoint also takes time to complete.

@@ -5,7 +5,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use slotsim_state::{ChunkedVec, Environment, Saveable, SavedState};
 use slotsim_store::{ArchiveExtent, CommittedBlock};
-use slotsim_types::{Block, BlockRef, Config, NodeId, Slot};
+use slotsim_types::{Block, BlockRef, Config, Digest, NodeId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
@@ -91,6 +91,8 @@ pub struct CatalogIndex {
     /// By slot, the distinct entries that nodes have committed.
     pub variants: ChunkedVec<Vec<Variant>>,
     pub nodes: BTreeMap<NodeId, NodeArchive>,
+    /// By slot, the root and the encoding of the pre-state of the first block at or above it.
+    pub states: BTreeMap<Slot, (Digest, Location)>,
 }
 
 impl CatalogIndex {
@@ -197,6 +199,11 @@ impl Catalog {
         source: CatalogIndex,
         mut read_entry: impl FnMut(Location) -> io::Result<Vec<u8>>,
     ) -> io::Result<()> {
+        for (slot, (root, location)) in source.states {
+            if self.index.states.get(&slot).is_none_or(|(own_root, _)| *own_root != root) {
+                self.index.states.insert(slot, (root, self.file.append_entry(&read_entry(location)?)));
+            }
+        }
         let mut archives =
             Vec::from_iter(source.nodes.into_iter().map(|(node, old)| (node, old, NodeArchive::default())));
         for (slot, variants) in (0..).map(Slot).zip(source.variants.iter()).skip(1) {

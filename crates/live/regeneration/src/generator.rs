@@ -20,6 +20,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 /// Returns the first block at or above a slot on the chain of one node.
 pub type BlockReader<'a> = &'a dyn Fn(Slot) -> Result<Option<Arc<Block>>>;
 
+/// A block and its pre-state.
+type ExecutionStart = (Arc<Block>, Arc<dyn ExecutionState>);
+
 /// Only a release with another payload generator can have built such a payload.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 #[error("no recipe of this build reproduces the payload of slot {0}")]
@@ -94,48 +97,50 @@ impl Generator {
         })
     }
 
+    /// Returns the base state of `slot`, and keeps none of the states on its way.
+    pub fn compute_uncached_state(&self, read_block: BlockReader, slot: Slot) -> Result<Arc<dyn ExecutionState>> {
+        self.execute_blocks(read_block, self.find_base_state(read_block, slot, false)?, slot, false)
+    }
+
     fn compute_pre_state(&self, read_block: BlockReader, block: &Block) -> Result<Arc<dyn ExecutionState>> {
         if let Some(Snapshot { slot, state }) = self.states.find_recent_state(block.slot)
             && let start = read_required_block(read_block, slot)?
             && start.pre_state == state.get_root()
         {
-            return self.execute_blocks(read_block, (start, state), block.slot);
+            return self.execute_blocks(read_block, (start, state), block.slot, true);
         }
-        let start = self.compute_base_state(read_block, block.slot.0 / STATE_INTERVAL_SLOTS)?;
-        self.execute_blocks(read_block, start, block.slot)
+        let (guard, base_slot) = (self.base_state_lock.lock(), block.slot - block.slot.0 % STATE_INTERVAL_SLOTS);
+        let state =
+            self.execute_blocks(read_block, self.find_base_state(read_block, base_slot, true)?, base_slot, true)?;
+        drop(guard);
+        self.execute_blocks(read_block, (read_required_block(read_block, base_slot)?, state), block.slot, true)
     }
 
-    /// Returns the base state with `index`, and the block of which it is the pre-state.
-    fn compute_base_state(&self, read_block: BlockReader, index: u64) -> Result<(Arc<Block>, Arc<dyn ExecutionState>)> {
-        let (_guard, slot) = (self.base_state_lock.lock(), Slot(index * STATE_INTERVAL_SLOTS));
-        let find_start = || -> Result<_> {
-            for start_slot in (1..=index).rev().map(|index| Slot(index * STATE_INTERVAL_SLOTS)) {
-                let block = read_required_block(read_block, start_slot)?;
-                if let Some(state) = self.states.find_base_state(start_slot, &block.pre_state) {
-                    return Ok((block, state));
-                }
+    /// Returns the latest known base state up to that of `max_slot`, and the block of which it is the pre-state.
+    fn find_base_state(&self, read_block: BlockReader, max_slot: Slot, is_cached: bool) -> Result<ExecutionStart> {
+        for slot in (1..=max_slot.0 / STATE_INTERVAL_SLOTS).rev().map(|index| Slot(index * STATE_INTERVAL_SLOTS)) {
+            let block = read_required_block(read_block, slot)?;
+            if let Some(state) = self.states.find_base_state(slot, &block.pre_state, is_cached) {
+                return Ok((block, state));
             }
-            Ok((read_required_block(read_block, Slot(1))?, self.backend.create_genesis_state()))
-        };
-        Ok((read_required_block(read_block, slot)?, self.execute_blocks(read_block, find_start()?, slot)?))
+        }
+        Ok((read_required_block(read_block, Slot(1))?, self.backend.create_genesis_state()))
     }
 
-    /// Executes the blocks from `block`, whose pre-state is `state`, that are below `end_slot`.
+    /// Executes the blocks from `block` on that are below `end_slot`. It keeps the base states if `is_cached`.
     fn execute_blocks(
         &self,
         read_block: BlockReader,
-        (mut block, mut state): (Arc<Block>, Arc<dyn ExecutionState>),
+        (mut block, mut state): ExecutionStart,
         end_slot: Slot,
+        is_cached: bool,
     ) -> Result<Arc<dyn ExecutionState>> {
-        // No payload that is this much older can still be in custody.
-        let get_expired_slot = |slot_count| end_slot - (2 * slot_count + STATE_INTERVAL_SLOTS);
-        let expired_slot = self.config.custody_retention_slots.map_or(Slot::GENESIS, get_expired_slot);
         while block.slot < end_slot {
             let pair = BlockPair::read(read_block, block)?;
             if pair.child.parent_proof.is_some() {
                 state = self.find_recipe(&*state, &pair, |_, post_state| Some(post_state))?;
             }
-            if pair.has_base_state() && pair.child.slot >= expired_slot {
+            if is_cached && pair.has_base_state() {
                 self.states.add_base_state(&*state);
             }
             block = pair.child;

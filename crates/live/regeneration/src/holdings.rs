@@ -71,7 +71,7 @@ pub fn export_holdings(catalog: &mut Catalog, chain: &[CommittedBlock]) -> io::R
 /// Returns the blocks above `after_slot` on the chain of the lowest node with the highest tip. Each has the certificates that
 /// most nodes have, and at a tie those of the lowest of them.
 pub fn export_chain(catalog: &mut Catalog, after_slot: Slot) -> io::Result<Vec<CommittedBlock>> {
-    let CatalogIndex { variants, nodes } = &catalog.index;
+    let CatalogIndex { variants, nodes, .. } = &catalog.index;
     let Some((&leader, _)) = nodes.iter().min_by_key(|(_, archive)| Reverse(archive.tip_slot)) else {
         return Ok(Vec::new());
     };

@@ -7,6 +7,7 @@ use crate::generator::{Generator, UnknownRecipe};
 use crate::holdings::{Holdings, export_chain, export_holdings, import_holdings};
 use crate::host_stores::HostStores;
 use crate::messages::{DAMAGE_FILE_NAME, DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
+use crate::saved_states::{read_saved_state, save_states};
 use crate::service::{receive_reports, serve_queries};
 use crate::shared::{Backlog, Shared, State};
 use crate::state_cache::StateSource;
@@ -71,12 +72,14 @@ impl Regenerator {
             write_lock: Default::default(),
         });
         let create_thread = |name: &str| thread::Builder::new().name(format!("regen-{name}"));
-        let [receiver, server, writer] = [(); 3].map(|()| shared.clone());
+        let [receiver, server, writer, saver, reader] = [(); 5].map(|()| shared.clone());
         create_thread("reports").spawn(move || receive_reports(&receiver))?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name("regen-answer").build()?;
         let listener = runtime.block_on(async { tokio::net::UnixListener::from_std(listener) })?;
         create_thread("queries").spawn(move || runtime.block_on(serve_queries(server, listener)))?;
         create_thread("writer").spawn(move || run_writer(&writer))?;
+        create_thread("states").spawn(move || save_states(&saver))?;
+        *shared.generator.states.source.lock() = Some(Arc::new(move |slot| read_saved_state(&reader, slot)));
         Ok(Regenerator { shared, run_directory: run_directory.into(), catalog_hasher: Mutex::default() })
     }
 

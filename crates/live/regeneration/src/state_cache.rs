@@ -70,13 +70,15 @@ impl StateCache {
         }
     }
 
-    /// Returns the base state of `slot`, which has `root`.
-    pub fn find_base_state(&self, slot: Slot, root: &Digest) -> Option<Arc<dyn ExecutionState>> {
+    /// Returns the base state of `slot`, which has `root`. One from the source is added to the file if `is_cached`.
+    pub fn find_base_state(&self, slot: Slot, root: &Digest, is_cached: bool) -> Option<Arc<dyn ExecutionState>> {
         let decode_state = |blob| self.backend.decode_snapshot(&blob).filter(|state| state.get_root() == *root);
         self.read_base_state(root).and_then(decode_state).or_else(|| {
             self.base_states.lock().locations.remove(root);
             let source = self.source.lock().clone()?;
-            decode_state(source(slot).ok()??).inspect(|state| self.add_base_state(&**state))
+            let state = decode_state(source(slot).ok()??);
+            state.iter().filter(|_| is_cached).for_each(|state| self.add_base_state(&**state));
+            state
         })
     }
 

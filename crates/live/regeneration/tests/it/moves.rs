@@ -1,8 +1,9 @@
 //! Losses and moves after which the other stores have too few shards to decode a payload.
 
-use crate::cluster::{Checkpoint, Cluster, LOST_NODES, SETTINGS, Settings, start_cluster};
+use crate::cluster::{Checkpoint, Cluster, LOST_NODES, SETTINGS, Settings, complete_read, start_cluster, wait_until};
+use slotsim_regeneration::SAVED_STATE_INTERVAL_SLOTS;
 use slotsim_store::{DiskFault, apply_disk_fault};
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, SNAPSHOT_BYTES};
 
 /// Validators 1 and 2 are down from slot 11 on, so hosts 0 and 1 have two of the three shards that decode a payload.
 fn start_cluster_with_crash(node_hosts: [usize; 7]) -> Cluster {
@@ -78,4 +79,18 @@ fn last_shards_of_a_lost_payload_are_regenerated_and_no_others() {
     [5, 6].into_iter().for_each(|index| cluster.commit_blocks(NodeId(index), 1..=20));
     let checkpoint = cluster.take_checkpoint();
     assert_nodes_move(&mut cluster, &checkpoint, &[4, 5, 6], [0, 0, 1, 1, 0, 0, 0]);
+}
+
+#[test]
+fn first_read_after_a_move_starts_from_a_state_of_the_checkpoint() {
+    let (slot_count, node) = (SAVED_STATE_INTERVAL_SLOTS + 10, LOST_NODES[0]);
+    let mut cluster = Cluster::start(Settings { slot_count, payload_bytes: 200, ..SETTINGS });
+    cluster.commit_blocks(node, 1..=slot_count);
+    wait_until("the catalog has a state", || {
+        cluster.regenerators[2].save_catalog().unwrap().get_file_length().1 > SNAPSHOT_BYTES.into()
+    });
+    cluster.lose_host();
+    let (reader, entry) = (cluster.stores[&node].get_reader(), &cluster.chain[cluster.chain.len() - 3]);
+    assert_eq!(complete_read(|| reader.read_shard(entry.payload.get_id())), Some(entry.payload.get_shard(node)));
+    assert!(cluster.regenerators[0].get_step_count() <= 10);
 }
