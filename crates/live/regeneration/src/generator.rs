@@ -1,7 +1,11 @@
 //! Generates the payload of a proven block from the chain and the input log.
 //!
 //! No recipe is stored. The generator tries the few that a builder can have used, and accepts the one that reproduces the
-//! proven post-state and the commitment.
+//! proven post-state or the commitment.
+//!
+//! A payload is built on the pre-state of its block, with one exception. A faulty builder may turn a bid that proves its parent
+//! into one that makes the parent a no-op, and keep the payload. That *rewritten* bid's payload was built on the state that the
+//! parent would have left.
 
 use crate::logged_transfers::{LoggedTransfers, iter_mempools};
 use crate::state_cache::{STATE_INTERVAL_SLOTS, StateCache};
@@ -37,6 +41,11 @@ pub struct Generator {
     base_state_lock: Mutex<()>,
     /// Increases with each block that is executed.
     pub step_count: AtomicU64,
+}
+
+struct Execution {
+    post_state: Arc<dyn ExecutionState>,
+    encoded: Option<Arc<dyn EncodedPayload>>,
 }
 
 /// A committed block and its child, whose pre-state is its post-state.
@@ -87,14 +96,9 @@ impl Generator {
             payload.slot
         );
         let state = self.compute_pre_state(read_block, &pair.block)?;
-        self.find_recipe(&*state, &pair, |recipe, post_state| {
-            self.states.add_recent_state(Snapshot { slot: pair.child.slot, state: post_state });
-            let build_payload = |is_miscoded| {
-                let recipe = PayloadRecipe { is_miscoded, ..recipe.clone() };
-                self.backend.build_from_recipe(&*state, payload.slot, payload.length, &recipe)
-            };
-            [false, true].into_iter().map(build_payload).find(|encoded| encoded.get_id() == payload)
-        })
+        let Execution { post_state, encoded } = self.execute_payload(read_block, &*state, &pair, true)?;
+        self.states.add_recent_state(Snapshot { slot: pair.child.slot, state: post_state });
+        Ok(encoded.expect("the payload was requested"))
     }
 
     /// Returns the base state of `slot`, and keeps none of the states on its way.
@@ -138,7 +142,7 @@ impl Generator {
         while block.slot < end_slot {
             let pair = BlockPair::read(read_block, block)?;
             if pair.child.parent_proof.is_some() {
-                state = self.find_recipe(&*state, &pair, |_, post_state| Some(post_state))?;
+                state = self.execute_payload(read_block, &*state, &pair, false)?.post_state;
             }
             if is_cached && pair.has_base_state() {
                 self.states.add_base_state(&*state);
@@ -148,29 +152,85 @@ impl Generator {
         Ok(state)
     }
 
-    /// Returns the first result of `check_recipe`, which gets each recipe that reproduces the post-state, with that state.
-    fn find_recipe<T>(
+    /// Executes the payload of the proven `block` on `state`. The result has that payload at least if `needs_payload`.
+    fn execute_payload(
         &self,
+        read_block: BlockReader,
         state: &dyn ExecutionState,
         BlockPair { block, child }: &BlockPair,
-        check_recipe: impl Fn(&PayloadRecipe, Arc<dyn ExecutionState>) -> Option<T>,
-    ) -> Result<T> {
+        needs_payload: bool,
+    ) -> Result<Execution> {
         ensure!(state.get_root() == block.pre_state, "the chain has changed below slot {}", block.slot);
-        self.step_count.fetch_add(1, Ordering::Relaxed);
         let try_recipe = |recipe: PayloadRecipe| {
-            let post_state = self.backend.execute_recipe(state, block.slot, block.payload_length, &recipe);
-            check_recipe(&recipe, Some(post_state).filter(|it| it.get_root() == child.pre_state)?)
+            let post_state = Some(self.backend.execute_recipe(state, block.slot, block.payload_length, &recipe));
+            let post_state = post_state.filter(|post_state| post_state.get_root() == child.pre_state)?;
+            let encoded = if needs_payload { Some(self.build_payload(state, block, &recipe)?) } else { None };
+            Some(Execution { post_state, encoded })
         };
-        // A builder has later transfers only if its clock is slow.
-        for end_time in [self.config.get_slot_start(block.slot + 1), ProtocolTime::MAX] {
-            let pending = self.transfers.lock().list_pending_transfers(state, end_time)?;
-            let recipes = iter_mempools(pending, self.config.get_slot_start(block.slot))
-                .map(|transfers| PayloadRecipe { transfers, ..PayloadRecipe::new(block.builder) });
-            let twin_recipe = PayloadRecipe::new(NodeId(block.builder.0 | TWIN_ID_BIT));
-            if let Some(result) = recipes.chain([twin_recipe]).find_map(try_recipe) {
-                return Ok(result);
+        // A builder has transfers from after the block's slot only if its clock is slow.
+        for includes_late_transfers in [false, true] {
+            if let Some(execution) = self.iter_recipes(state, block, includes_late_transfers)?.find_map(try_recipe) {
+                return Ok(execution);
+            }
+            if let Some(encoded) = self.find_rewritten_payload(read_block, state, block, includes_late_transfers)? {
+                return Ok(Execution { post_state: state.execute(&encoded.get_payload()), encoded: Some(encoded) });
             }
         }
         Err(UnknownRecipe(block.slot).into())
+    }
+
+    /// Returns the payload of `block`, whose pre-state is `state`, if its bid was rewritten. So may have been that of its parent.
+    fn find_rewritten_payload(
+        &self,
+        read_block: BlockReader,
+        state: &dyn ExecutionState,
+        block: &Arc<Block>,
+        includes_late_transfers: bool,
+    ) -> Result<Option<Arc<dyn EncodedPayload>>> {
+        let find_payload = |source: &dyn ExecutionState, block: &Block| {
+            let mut recipes = self.iter_recipes(source, block, includes_late_transfers)?;
+            anyhow::Ok(recipes.find_map(|recipe| self.build_payload(source, block, &recipe)))
+        };
+        let (mut block, mut rewritten_blocks, mut encoded) = (block.clone(), Vec::new(), None);
+        while encoded.is_none() && block.parent_proof.is_none() && block.get_parent().slot > Slot::GENESIS {
+            let parent = read_required_block(read_block, block.get_parent().slot)?;
+            ensure!(parent.get_ref() == block.get_parent(), "the chain has changed below slot {}", block.slot);
+            encoded = find_payload(state, &parent)?;
+            rewritten_blocks.push(std::mem::replace(&mut block, parent));
+        }
+        while let Some((parent_payload, block)) = encoded.as_ref().zip(rewritten_blocks.pop()) {
+            encoded = find_payload(&*state.execute(&parent_payload.get_payload()), &block)?;
+        }
+        Ok(encoded)
+    }
+
+    /// Iterates over the recipes with which the builder of `block` can have built a payload on `source`, the likeliest first.
+    fn iter_recipes(
+        &self,
+        source: &dyn ExecutionState,
+        block: &Block,
+        includes_late_transfers: bool,
+    ) -> Result<impl Iterator<Item = PayloadRecipe> + use<>> {
+        self.step_count.fetch_add(1, Ordering::Relaxed);
+        let (builder, start_time) = (block.builder, self.config.get_slot_start(block.slot));
+        let end_time =
+            if includes_late_transfers { ProtocolTime::MAX } else { self.config.get_slot_start(block.slot + 1) };
+        let mempools = iter_mempools(self.transfers.lock().list_pending_transfers(source, end_time)?, start_time);
+        let recipes = mempools.map(move |transfers| PayloadRecipe { transfers, ..PayloadRecipe::new(builder) });
+        Ok(recipes.chain([PayloadRecipe::new(NodeId(builder.0 | TWIN_ID_BIT))]))
+    }
+
+    /// Returns the result of `recipe` on `source`, coded correctly or not, if it has the commitment of `block`.
+    fn build_payload(
+        &self,
+        source: &dyn ExecutionState,
+        block: &Block,
+        recipe: &PayloadRecipe,
+    ) -> Option<Arc<dyn EncodedPayload>> {
+        let build_variant = |is_miscoded| {
+            let recipe = PayloadRecipe { is_miscoded, ..recipe.clone() };
+            self.backend.build_from_recipe(source, block.slot, block.payload_length, &recipe)
+        };
+        [false, true].into_iter().map(build_variant).find(|encoded| encoded.get_id() == block.get_payload_id())
     }
 }

@@ -155,6 +155,10 @@ fn report_absent_shard(shared: &Shared, node: NodeId, payload: PayloadId) -> Res
     if list_holders(shared, &mut state, &Bitmap::from_iter([node]), payload)?.is_empty() {
         return Ok(None);
     }
+    // Elsewhere the agent restarts the nodes from their disks, which a failed read would delay.
+    if let Some(failure) = state.failure.filter(|_| payload.slot < state.catalog.index.get_base_slot(node)) {
+        return Err(failure.into());
+    }
     state.apply_report(node, ArchiveReport::Suspect(payload.slot));
     if !state.backlog.suspects.is_empty() {
         shared.backlog_condition.notify_one();

@@ -1,6 +1,6 @@
 //! Seven validators' stores with real shards, on several hosts in one process.
 
-use crate::chain::{ChainEntry, build_chain};
+use crate::chain::{ChainEntry, Rewrites, build_chain};
 use crate::common::create_aggregate;
 use slotsim_backend::{PayloadRecipe, RealBackend};
 use slotsim_input_log::{InputEntry, InputLogWriter};
@@ -23,6 +23,7 @@ const CHECKPOINT_TIME: ProtocolTime = ProtocolTime::from_nanos(1);
 /// What a store returns for each chain read and each shard read.
 pub type Contents = (Vec<Option<ChainSegment>>, Vec<Option<Fragment>>);
 
+#[derive(Clone, Copy)]
 pub struct Settings<'a> {
     pub node_hosts: [usize; 7],
     pub custody_retention_slots: Option<u64>,
@@ -30,6 +31,7 @@ pub struct Settings<'a> {
     pub payload_bytes: u32,
     pub slot_count: u64,
     pub get_recipe: &'a dyn Fn(Slot) -> PayloadRecipe,
+    pub rewrites: Rewrites<'a>,
 }
 
 pub const BUILDER: NodeId = NodeId(7);
@@ -39,6 +41,7 @@ pub const SETTINGS: Settings = Settings {
     payload_bytes: 3000,
     slot_count: 60,
     get_recipe: &|_| PayloadRecipe::new(BUILDER),
+    rewrites: Rewrites { noop_slots: &[], rewritten_slots: &[] },
 };
 
 pub struct Checkpoint {
@@ -68,11 +71,12 @@ pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
 
 impl Cluster {
     pub fn start(settings: Settings) -> Cluster {
-        let Settings { node_hosts, custody_retention_slots, payload_bytes, slot_count, get_recipe } = settings;
+        let Settings { node_hosts, custody_retention_slots, payload_bytes, slot_count, get_recipe, rewrites } =
+            settings;
         let config =
             Arc::new(Config { custody_retention_slots, max_payload_bytes: 100_000, ..Config::new_uniform(7, 1) });
         let backend = Arc::new(RealBackend::from_seed(config.clone()).unwrap());
-        let chain = build_chain((&config, &backend), slot_count, payload_bytes, get_recipe);
+        let chain = build_chain((&config, &backend), slot_count, payload_bytes, get_recipe, rewrites);
         let directories = Vec::from_iter((0..=node_hosts[6]).map(|_| tempfile::tempdir().unwrap()));
         let input_log = NamedTempFile::new().unwrap();
         let start_regenerator = |directory: &TempDir| {

@@ -1,10 +1,14 @@
 //! Payloads that an honest builder without clients would not have built.
 
+use crate::chain::Rewrites;
 use crate::cluster::{BUILDER, Cluster, LOST_NODES, SETTINGS, Settings, start_cluster, wait_until};
 use slotsim_backend::PayloadRecipe;
 use slotsim_input_log::{InputEntry, LoggedInput};
 use slotsim_regeneration::UnknownRecipe;
 use slotsim_types::*;
+
+/// Slot 19 follows a run of no-ops in which all bids but the first two were rewritten, and slot 22 an empty slot.
+const REWRITES: Rewrites = Rewrites { noop_slots: &[16, 17, 18], rewritten_slots: &[6, 17, 18, 19, 22] };
 
 fn assert_host_is_regenerated(mut cluster: Cluster) {
     let expected_files = LOST_NODES.map(|node| cluster.read_files(node));
@@ -15,13 +19,23 @@ fn assert_host_is_regenerated(mut cluster: Cluster) {
 }
 
 #[test]
+fn payloads_of_bids_that_were_rewritten_to_omit_their_proof_are_regenerated() {
+    assert_host_is_regenerated(start_cluster(Settings { rewrites: REWRITES, ..SETTINGS }));
+}
+
+#[test]
 fn payloads_of_twins_and_miscoded_ones_are_regenerated_also_without_a_transfer() {
     let get_recipe = &|slot: Slot| PayloadRecipe {
         is_miscoded: slot.0.is_multiple_of(3),
         ..PayloadRecipe::new(if slot.0.is_multiple_of(2) { NodeId(BUILDER.0 | TWIN_ID_BIT) } else { BUILDER })
     };
     for payload_bytes in [50, 3000] {
-        assert_host_is_regenerated(start_cluster(Settings { payload_bytes, get_recipe, ..SETTINGS }));
+        assert_host_is_regenerated(start_cluster(Settings {
+            payload_bytes,
+            get_recipe,
+            rewrites: REWRITES,
+            ..SETTINGS
+        }));
     }
 }
 
@@ -64,7 +78,7 @@ fn payloads_with_any_prefix_of_the_logged_transfers_are_regenerated() {
     };
     // The smaller payloads have room for only some of the pending transfers.
     for payload_bytes in [800, 20_000] {
-        let cluster = start_cluster(Settings { payload_bytes, get_recipe, ..SETTINGS });
+        let cluster = start_cluster(Settings { payload_bytes, get_recipe, rewrites: REWRITES, ..SETTINGS });
         assert!(cluster.chain.last().unwrap().pre_state.get_account(2).unwrap().nonce > 50);
         cluster.write_input_log(&entries);
         assert_host_is_regenerated(cluster);

@@ -1,7 +1,8 @@
 //! Stores that start from a state, and have their old blocks and shards only by regeneration.
 
-use crate::cluster::{Cluster, SETTINGS, Settings, complete_read, count_shards};
+use crate::cluster::{Cluster, SETTINGS, Settings, complete_read, count_shards, wait_until};
 use crate::common::create_commit;
+use slotsim_backend::PayloadRecipe;
 use slotsim_regeneration::{RegenerationCounts, StateSource};
 use slotsim_store::{DiskFault, Store, apply_disk_fault};
 use slotsim_types::*;
@@ -13,7 +14,11 @@ const ONE_HOST: Settings = Settings { node_hosts: [0; 7], slot_count: 150, ..SET
 
 /// Validator 6 lags. Returns the cluster, and one whose stores have started from its state.
 fn start_clusters(states: Option<StateSource>) -> [Cluster; 2] {
-    let [mut original, mut segment] = [(); 2].map(|()| Cluster::start(ONE_HOST));
+    start_clusters_with(ONE_HOST, states)
+}
+
+fn start_clusters_with(settings: Settings, states: Option<StateSource>) -> [Cluster; 2] {
+    let [mut original, mut segment] = [(); 2].map(|()| Cluster::start(settings));
     (0..7).for_each(|index| original.commit_blocks(NodeId(index), 1..=if index == 6 { 40 } else { 138 }));
     let chain = original.regenerators[0].read_chain(Slot::GENESIS).unwrap();
     let holdings = original.regenerators[0].read_holdings(&chain).unwrap();
@@ -118,4 +123,13 @@ fn tip_after_a_truncation_has_the_prevote_certificate_of_its_former_child() {
     assert_eq!(tip.prevote_certificate, expected);
     let result = cluster.stores[&node].read(Read::Chain { after_slot: Slot(3), limit: 5 }).unwrap();
     assert!(matches!(result, ReadResult::Chain(Some(segment)) if segment == tip));
+}
+
+#[test]
+fn read_of_a_payload_without_a_recipe_fails_with_that_cause() {
+    let get_recipe = &|_| PayloadRecipe::new(NodeId(0));
+    let [_, segment] = start_clusters_with(Settings { get_recipe, ..ONE_HOST }, None);
+    let read_shard = || segment.stores[&NODE].read(Read::Shard(segment.get_payload_id(2))).unwrap_err();
+    wait_until("the read fails", || !read_shard().is_rebuild_pending());
+    assert!(read_shard().to_string().contains("no recipe of this build reproduces the payload of slot 1"));
 }

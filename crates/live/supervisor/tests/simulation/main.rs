@@ -115,10 +115,10 @@ fn accepted_failover_counts_as_a_lost_host() {
     assert_eq!(run_history(610_854, Traffic::Basic).0, Outcome::Refused);
 }
 
-/// A failed change has lowered the stake with which a host may depart to 0, and the leaving host has one validator.
+/// The leaving host has one validator, which the tolerance of the balance would let it keep.
 #[test]
-fn leaving_host_hands_over_its_last_node_after_a_failed_change() {
-    assert_eq!(run_elastic_history(9990, Traffic::Clients).0, Outcome::Running);
+fn leaving_host_hands_over_its_last_node() {
+    assert_eq!(run_elastic_history(25, Traffic::Clients).0, Outcome::Running);
 }
 
 /// The log of the only voter is restored to before a checkpoint's completion, and the build changes.
@@ -127,10 +127,10 @@ fn restart_keeps_a_rebuilt_store_after_the_log_is_restored() {
     run_history(59_553, Traffic::Clients);
 }
 
-/// Only the coordinator reports that the replay of a planned move differs, and the hosts have run a further slot.
+/// A replay differs after that of a planned move has ended on every host.
 #[test]
 fn moved_nodes_do_not_return_after_every_host_has_finished_the_replay() {
-    run_elastic_history(1942, Traffic::LinkProbes);
+    run_elastic_history(4081, Traffic::LinkProbes);
 }
 
 /// A host restarts while a standby waits for a majority of the log.
