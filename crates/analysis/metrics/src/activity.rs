@@ -28,6 +28,8 @@ pub(crate) struct SlotActivity {
     pub absent_validators: Bitmap,
     /// Those of them that were only paused.
     pub paused_validators: Bitmap,
+    /// Whether the validators that were not absent in the previous slot were no quorum.
+    pub follows_absent_quorum: bool,
     /// When a candidate for proposer had evidence of a view of the parent, and a bid for the outcome for which a view
     /// stands. Both are in order of time.
     pub evidence_times: Vec<(View, ProtocolTime)>,

@@ -259,6 +259,11 @@ impl Analysis {
         activity.paused_candidates = list_candidates(run, slot, |node| paused.contains(node));
         activity.absent_validators =
             run.timeline.list_validators(|node, state| state.is_absent(slot) || paused.contains(node));
+        if run.config.blocks_quorum(&activity.absent_validators)
+            && let Some(next_activity) = self.activities.get_activity(slot + 1)
+        {
+            next_activity.follows_absent_quorum = true;
+        }
     }
 
     fn add_row(&mut self, slot: Slot, verdict: OutcomeVerdict) {

@@ -185,7 +185,14 @@ fn find_loss_cause(data: &SlotData) -> LossCause {
     if block_count == 0 {
         let prevote_deadline = run.config.get_slot_start(slot) + run.config.timing.prevote_deadline;
         let has_bid = activity.bid_times.iter().any(|&(_, time)| time < prevote_deadline);
-        return proposer_absence.unwrap_or(if has_bid { LossCause::BidsRefused } else { LossCause::NoBid });
+        // In a long stall, a proposer takes no bid without the observations of a quorum in the previous slot.
+        let lacks_quorum =
+            run.config.blocks_quorum(&activity.absent_validators) || (has_bid && activity.follows_absent_quorum);
+        return proposer_absence.unwrap_or(match (lacks_quorum, has_bid) {
+            (true, _) => LossCause::ValidatorsDown,
+            (false, true) => LossCause::BidsRefused,
+            (false, false) => LossCause::NoBid,
+        });
     }
     if block.is_certified() {
         return proposer_absence.unwrap_or(LossCause::CertificateLate);

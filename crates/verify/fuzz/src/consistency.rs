@@ -255,6 +255,10 @@ impl Results<'_> {
                 LossCause::NoBid => row.reason == Reason::NoBlock,
                 LossCause::BidsRefused if row.reason == Reason::NoBlock => true,
                 LossCause::CompetingBlocks => lacks_prevotes,
+                LossCause::ValidatorsDown if row.reason == Reason::NoBlock => self
+                    .rows
+                    .iter()
+                    .any(|it| (it.slot..=it.slot + 1).contains(&row.slot) && self.can_lack_validators(it)),
                 LossCause::ValidatorsDown => lacks_prevotes && self.can_lack_validators(row),
                 LossCause::BlockLate => has_reason(Reason::BlockLate) && !self.has_block_reached_quorum(row),
                 LossCause::ValidatorsBehind => has_reason(Reason::ValidatorsBehind) && row.block_received_count > 0,

@@ -69,6 +69,17 @@ fn lost_slot_names_its_cause_and_its_victim() {
 }
 
 #[test]
+fn slots_of_a_long_outage_of_the_quorum_are_lost_to_the_validators() {
+    for kind in ["crash", "pause"] {
+        let rows = run_scenario(&format_fault(kind, "2-30", "validators = \"40%\"")).1;
+        let causes = Vec::from_iter(rows.iter().filter_map(|row| row.loss_cause));
+        let expected = [LossCause::ValidatorsDown, LossCause::ProposerDown, LossCause::ProposerPaused];
+        assert!(causes.len() >= 29 && causes.iter().all(|cause| expected.contains(cause)), "{kind}: {causes:?}");
+        assert!(rows.iter().any(|row| row.reason == Reason::NoBlock), "{kind}");
+    }
+}
+
+#[test]
 fn honest_proof_is_late_however_long_it_takes() {
     let faults = format_fault("slow-builder", "5", "factor = 12")
         + &format_fault("slow-builder", "10", "factor = 1000")
