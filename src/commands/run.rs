@@ -66,6 +66,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         return finish_run(&run.directory, result);
     }
 
+    scenario.require_real_code()?;
     live.execute(&scenario, output.as_deref(), create_directory)
 }
 

@@ -66,3 +66,17 @@ fn run_fits_the_address_space_that_the_preflight_names() {
     let limit_kib = needed.parse::<bytesize::ByteSize>().unwrap().as_u64() * 105 / 100 / 1024;
     workspace.assert_promises_hold(&execute_with_limit(&workspace, &format!("-v {limit_kib}"), arguments));
 }
+
+#[test]
+fn real_backend_beyond_the_erasure_code_is_refused_before_the_run_starts() {
+    let workspace = Workspace::new(2, "");
+    for command in [
+        "run small.toml --engine virtual --set virtual.real_backend=true",
+        "run small.toml",
+        "sweep small.toml --vary virtual.real_backend=false,true",
+    ] {
+        let output = workspace.execute(&format!("{command} --set validators.count=49154 --output out"));
+        assert_output(&output, 2, "cannot rebuild a payload from 16385 of 49154 shards");
+        assert!(!workspace.get_path("out").exists(), "{command}");
+    }
+}

@@ -53,6 +53,7 @@ pub struct PreparedRun {
 impl PreparedRun {
     /// `output_directory` need not exist. It selects the file system whose free space counts.
     pub fn new(scenario: Scenario, mut deployment: Deployment, output_directory: &Path) -> Result<PreparedRun> {
+        scenario.require_real_code()?;
         if deployment.clock != ClockMode::Wall {
             scenario.require_link_model()?;
         }

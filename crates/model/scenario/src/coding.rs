@@ -1,12 +1,28 @@
 //! Validates the settings of the erasure code.
 
 use crate::settings::ProtocolSettings;
+use reed_solomon_simd::ReedSolomonEncoder;
 use slotsim_types::Config;
 use slotsim_values::coding_rate::CodingRate;
 use slotsim_values::error::{SettingError, SettingResult};
 
 /// Bounds the memory and the upload of a builder, which sends this many bytes for each byte of its payload.
 const MAX_STORAGE_FACTOR: f64 = 128.0;
+
+/// Fails if the real backend has no Reed-Solomon code with the shards of `config`.
+pub(crate) fn check_real_code(config: &Config) -> SettingResult {
+    let (shard_count, data_shard_count) = (config.get_shard_count(), config.get_data_shard_count());
+    if shard_count == data_shard_count || ReedSolomonEncoder::supports(data_shard_count, shard_count - data_shard_count)
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "the real erasure code cannot rebuild a payload from {data_shard_count} of {shard_count} shards; it supports up to \
+         49153 validators at the default coding_rate, and 32768 at any; use fewer, or the virtual engine without \
+         `virtual.real_backend`"
+    );
+    Err(SettingError::new("validators.count", message))
+}
 
 /// Sets the coding parameters of `config`, whose `shard_message_limit` must already be set.
 pub(crate) fn apply_coding(config: &mut Config, settings: &ProtocolSettings) -> SettingResult {

@@ -1,5 +1,6 @@
 //! A validated scenario, and what the engines take from it.
 
+use crate::coding::check_real_code;
 use crate::data_files::embed_data_files;
 use crate::economics::Economics;
 use crate::periods::{check_changes, find_earlier_settings};
@@ -64,6 +65,9 @@ impl Scenario {
         check_range("slots", settings.slots, 1..=MAX_SLOT_COUNT)?;
         check_range("extra_slots", settings.extra_slots, 2..=MAX_SLOT_COUNT)?;
         let mut config = protocol::resolve_config(&settings, voting_rules)?;
+        if is_new_run && settings.virtual_engine.real_backend {
+            check_real_code(&config)?;
+        }
         check_range("virtual.work_time_factor", settings.get_work_time_factor(), 0.0..=1000.0)?;
         let slot_duration = config.timing.slot_duration;
         let clock_skew = settings.resolve_physical_time(settings.timing.clock_skew);
@@ -161,6 +165,11 @@ impl Scenario {
             true => Err(SettingError::new("network.transport", message).locate_at("scenario", None)),
             false => Ok(()),
         }
+    }
+
+    /// Fails if the real backend cannot code this scenario's payloads. Call it before a live run.
+    pub fn require_real_code(&self) -> Result<(), ScenarioError> {
+        check_real_code(&self.config).map_err(|error| error.locate_at("scenario", None))
     }
 
     pub fn get_topology(&self) -> &Arc<Topology> {

@@ -34,3 +34,16 @@ fn impossible_coding_settings_name_the_limit() {
     parse_scenario("[protocol]\ncustody_count = 8\nshard_message_limit = 32");
     parse_scenario("[protocol]\ncustody_count = 42");
 }
+
+#[test]
+fn real_code_has_the_limits_that_its_error_states() {
+    let is_supported = |count: u32, keys: &str| {
+        parse_scenario(&format!("validators.count = {count}\n{keys}")).require_real_code().is_ok()
+    };
+    assert_eq!([49_153, 49_154].map(|count| is_supported(count, "")), [true, false]);
+    for rate in ["1/8", "1/3", "1/2", "2/3", "7/8"] {
+        assert!(is_supported(32_768, &format!("protocol.coding_rate = '{rate}'")), "{rate}");
+    }
+    assert!(!is_supported(49_153, "protocol.coding_rate = '1/2'"));
+    assert!(is_supported(12_000, "validators.stakes = [1e9]"));
+}
