@@ -1,18 +1,25 @@
-//! Runs whose workload and latencies come from CSV files.
+//! Runs whose workload, stakes and latencies come from CSV files.
 
 use std::fs;
 
 use nix::sys::signal::Signal;
-use slotsim_results::{RunDirectory, SlotRow};
+use slotsim_results::{Reason, RowOutcome, RunDirectory, SlotRow};
 
 use crate::cluster::{Workspace, assert_output, assert_promises_hold};
+use crate::engine_agreement::assert_engines_agree;
 use crate::hosts::{create_host_options, write_launcher};
 
 const BLOCKS: &str = "Proving (ms);Payload bytes;Block value\r\n240,0;1000;7000\r\n480;2000;8000\r\n720;3000;9000\r\n";
+const STAKES: &str = "name,stake_wei\na,64000000000000000001\nb,32000000000000000000\nc,1\nd,48000000000000000000\n";
 const PINGS: &str = "source,destination,round_trip_ms\neast,west,80\neast,east,10\nwest,west,10\n";
 
 fn create_workspace() -> Workspace {
-    let workspace = Workspace::new(20, "workload.file = 'blocks.csv'\nnetwork.latency_file = 'pings.csv'");
+    let workspace = Workspace::new(
+        20,
+        "workload = { file = 'blocks.csv', order = 'sequence' }\nnetwork.latency_file = 'pings.csv'
+        validators.stake_file = 'measured.csv'",
+    );
+    fs::write(workspace.get_path("measured.csv"), STAKES).unwrap();
     fs::write(workspace.get_path("blocks.csv"), BLOCKS).unwrap();
     fs::write(workspace.get_path("pings.csv"), PINGS).unwrap();
     workspace
@@ -20,9 +27,11 @@ fn create_workspace() -> Workspace {
 
 /// Asserts that the run has a copy of each file, and removes the originals.
 fn remove_copied_files(workspace: &Workspace) {
-    for (name, copy_name, expected) in
-        [("blocks.csv", "out/workload.csv", BLOCKS), ("pings.csv", "out/latency.csv", PINGS)]
-    {
+    for (name, copy_name, expected) in [
+        ("blocks.csv", "out/workload.csv", BLOCKS),
+        ("pings.csv", "out/latency.csv", PINGS),
+        ("measured.csv", "out/stakes.csv", STAKES),
+    ] {
         assert_eq!(fs::read_to_string(workspace.get_path(copy_name)).unwrap(), expected);
         fs::remove_file(workspace.get_path(name)).unwrap();
     }
@@ -47,12 +56,26 @@ fn virtual_run_is_repeated_from_its_directory_without_the_files() {
     remove_copied_files(&workspace);
     workspace.assert_promises_hold(&workspace.execute("check out"));
     assert!(workspace.execute("fork out --slot 9 --output fork").status.success());
-    for name in ["workload.csv", "latency.csv"] {
+    for name in ["workload.csv", "latency.csv", "stakes.csv"] {
         let [copy, original] = ["fork", "out"].map(|run| fs::read(workspace.get_path(run).join(name)).unwrap());
         assert_eq!(copy, original);
     }
     let output = workspace.execute("run out/scenario.toml --engine virtual --output repeat");
     assert_eq!(assert_promises_hold(&RunDirectory::open(&workspace.get_path("repeat")).unwrap(), &output), rows);
+}
+
+#[test]
+fn failed_proof_makes_a_noop_on_both_engines() {
+    let workspace = Workspace::new(9, "workload.file = 'blocks.csv'");
+    fs::write(workspace.get_path("blocks.csv"), "proving_ms,payload_bytes\n240,1000\nfailed,2000\n480,3000\n").unwrap();
+    let rows = workspace.assert_promises_hold(&workspace.execute("run small.toml --engine virtual --output out"));
+    let noops = rows.iter().filter(|row| row.outcome != RowOutcome::Proven);
+    assert_eq!(
+        Vec::from_iter(noops.map(|row| (row.payload_bytes, row.reason))),
+        [(Some(2000), Reason::ProofMissing); 3]
+    );
+    fs::remove_dir_all(workspace.get_path("out")).unwrap();
+    assert_engines_agree(&workspace, "--clock fast");
 }
 
 #[test]

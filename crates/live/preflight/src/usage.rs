@@ -224,7 +224,10 @@ fn sample_workload(scenario: &Scenario, config: &Config) -> (f64, f64) {
     let payload_bytes: f64 = plans.iter().map(|plan| f64::from(plan.payload_bytes)).sum();
     // The next block cancels an unfinished proof.
     let get_proving_time = |cost| {
-        let times = workload.list_proving_times(scenario.get_final_slot(), builder, cost).into_iter();
+        // The slots from the final one on have no fault, but their rows of a workload file can have a failed proof.
+        let list_times = |slot| workload.list_proving_times(Slot(slot), builder, cost);
+        let times =
+            (scenario.get_final_slot().0..).map(list_times).find(|times| !times.is_empty()).into_iter().flatten();
         times.map(|(time, _)| time.min(config.timing.slot_duration) as f64).sum::<f64>()
     };
     let proving_time: f64 = plans.iter().map(|plan| get_proving_time(plan.proving_cost)).sum();

@@ -244,9 +244,10 @@ define_table! {
     /// Measured blocks, which replace `payload.size` and `prover.cost`.
     WorkloadSettings {
         /// A CSV file, relative to the scenario file, with a row for each slot. Its columns are `proving_ms` in the real
-        /// world, `payload_bytes`, and optionally `block_value` in gwei.
+        /// world or `failed`, `payload_bytes`, and optionally `block_value` in gwei.
         file: Option<String> = None,
-        order: RowOrder = RowOrder::Sequence,
+        /// Default: `shuffled`, or `sequence` if `format_version` is below 7.
+        order: Option<RowOrder> = None,
         /// A resolved scenario has this in place of `file`. Setting `file` replaces it.
         table: Option<WorkloadTable> = None,
     }
@@ -484,10 +485,12 @@ pub struct WorkloadTable {
     pub csv: Arc<str>,
 }
 
-/// `sequence` gives slot 1 the first row, and repeats at the end; `random` draws a whole row for each slot.
+/// `shuffled` takes every row once in a seeded order, and then again in another; `sequence` gives slot 1 the first row, and
+/// repeats at the end; `random` draws a whole row for each slot, with replacement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum RowOrder {
+    Shuffled,
     Sequence,
     Random,
 }
@@ -580,7 +583,7 @@ impl Settings {
     /// Returns whether no fault, workload or queue links the outcome of a slot to those of earlier ones.
     pub fn has_independent_slots(&self) -> bool {
         self.faults.iter().all(|fault| fault.kind.get_definition().is_builder_fault())
-            && (self.workload.table.is_none() || self.workload.order == RowOrder::Random)
+            && (self.workload.table.is_none() || self.get_row_order() != RowOrder::Sequence)
             && self.transactions.is_none()
             && self.protocol.noop_target.is_none()
     }
@@ -594,6 +597,11 @@ impl Settings {
     /// Returns false for a stored run whose genesis has rounded stakes.
     pub(crate) fn has_exact_stakes(&self) -> bool {
         self.select_default(7, true, self.validators.has_exact_stakes)
+    }
+
+    /// Returns `workload.order`, or its default.
+    pub fn get_row_order(&self) -> RowOrder {
+        self.workload.order.unwrap_or(self.select_default(7, RowOrder::Shuffled, RowOrder::Sequence))
     }
 
     /// Returns `network.transport`, or its default.

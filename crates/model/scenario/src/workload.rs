@@ -9,7 +9,8 @@ use crate::settings::{RowOrder, Settings, Strategy};
 use crate::{FaultKind, InjectedCost, SharedFaultSchedule};
 use rangemap::RangeInclusiveMap;
 use slotsim_types::{
-    BidBasis, BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, Slot, Workload, derive_index, derive_random,
+    BidBasis, BidPlan, MILLISECOND, Nanos, NodeId, Permutation, ProofOption, Slot, Workload, derive_index,
+    derive_random,
 };
 use slotsim_values::distribution::{Distribution, RandomDistribution, Sampler, convert_to_uniform, find_median};
 use slotsim_values::error::{SettingError, SettingResult, check_range};
@@ -48,8 +49,11 @@ pub(crate) struct SlotDistributions {
 impl SlotDistributions {
     fn find_row(&self, seed: u64, slot: Slot) -> Option<&WorkloadRow> {
         let row_count = Some(self.rows.len()).filter(|&count| count > 0)?;
+        let (pass_index, offset) = ((slot - 1).0 / row_count as u64, (slot - 1).0 as usize % row_count);
         self.rows.get(match self.row_order {
-            RowOrder::Sequence => (slot - 1).0 as usize % row_count,
+            RowOrder::Shuffled => Permutation::new(seed, "workload-order", &[pass_index], row_count as u32)
+                .get_item(offset as u32) as usize,
+            RowOrder::Sequence => offset,
             RowOrder::Random => derive_index(seed, "workload-row", &[slot.0], row_count),
         })
     }
@@ -225,6 +229,12 @@ impl ScenarioWorkload {
         self.distributions.costs.draw_value(slot, random_bits, measured_cost).min(COST_RANGE.end().0 as f64)
     }
 
+    /// Returns whether the row of `slot` has a failed proof, and no override replaces its cost.
+    fn has_failed_proof(&self, slot: Slot) -> bool {
+        self.distributions.find_row(self.seed, slot).is_some_and(|row| row.has_failed)
+            && !self.distributions.costs.override_indices.contains_key(&slot.0)
+    }
+
     /// Like [`Self::draw_proving_cost`], for the system that completes the proof.
     fn draw_threshold_cost(&self, slot: Slot) -> f64 {
         self.draw_proving_cost(slot) * self.system_factors.as_ref().map_or(1.0, |it| it.draw_threshold_factor(slot))
@@ -393,6 +403,9 @@ impl Workload for ScenarioWorkload {
     }
 
     fn list_proving_times(&self, slot: Slot, builder: NodeId, proving_cost: Nanos) -> Vec<(Nanos, u8)> {
+        if self.select_period(slot).has_failed_proof(slot) {
+            return Vec::new();
+        }
         let proving_time = self.get_proving_time(slot, builder, proving_cost) as f64;
         let failed_systems = self.faults.load().get_builder_faults(slot, builder).failed_systems;
         let factors = self.system_factors.as_ref().map_or(vec![(1.0, 0)], |factors| factors.draw_factors(slot));
@@ -501,7 +514,7 @@ pub(crate) fn resolve_workload(settings: &Settings) -> SettingResult<SlotDistrib
         true => costs.samplers[0].compute_median(),
         false => cost_scale * find_median(rows.iter().map(|row| row.proving_ms).collect()),
     };
-    Ok(SlotDistributions { sizes, costs, rows, row_order: settings.workload.order, cost_scale, median_cost })
+    Ok(SlotDistributions { sizes, costs, rows, row_order: settings.get_row_order(), cost_scale, median_cost })
 }
 
 #[cfg(test)]

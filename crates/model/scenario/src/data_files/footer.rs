@@ -38,15 +38,19 @@ pub(super) fn refuse_irregular_labels(rows: &[Row], column: usize) -> DataResult
 }
 
 /// Returns an error if one of the last rows has the sums or the means of all rows above it, whatever its labels.
-/// `values` has the time and the size of each of `rows`.
-pub(super) fn refuse_totals(rows: &[Row], values: &[[f64; 2]]) -> DataResult<()> {
+/// `values` has the time and the size of each of `rows`. A spreadsheet's formulas skip the time of a failed proof.
+pub(super) fn refuse_totals(rows: &[Row], values: &[[Option<f64>; 2]]) -> DataResult<()> {
     for index in rows.len().saturating_sub(MAX_FOOTER_ROW_COUNT).max(MIN_BODY_ROW_COUNT)..rows.len() {
-        let (body, row_count) = (&values[..index], index as f64);
-        let columns = [0, 1].map(|column| (values[index][column], body.iter().map(|row| row[column]).sum::<f64>()));
-        // The rounding errors of the saved cells add up like a random walk.
-        let is_sum = |(value, sum): (f64, f64)| (value - sum).abs() <= row_count.sqrt().min(sum / 1000.0);
-        let is_mean = |(value, sum): (f64, f64)| (value - sum / row_count).abs() <= 0.5;
-        if columns.into_iter().all(|column| is_sum(column) || is_mean(column)) && !body.contains(&values[index]) {
+        let body = &values[..index];
+        let is_computed = |column: usize| {
+            let cells = body.iter().filter_map(|row| row[column]);
+            let (sum, cell_count) = (cells.clone().sum::<f64>(), cells.count() as f64);
+            // The rounding errors of the saved cells add up like a random walk.
+            values[index][column].is_some_and(|value| {
+                (value - sum).abs() <= cell_count.sqrt().min(sum / 1000.0) || (value - sum / cell_count).abs() <= 0.5
+            })
+        };
+        if is_computed(0) && is_computed(1) && !body.contains(&values[index]) {
             let message =
                 "the row has the sums or means of the rows above it; delete it, or move it up if it is a block";
             return Err(DataError::new(rows[index].line, message));

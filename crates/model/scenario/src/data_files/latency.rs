@@ -2,8 +2,8 @@
 
 use super::description::{describe_ignored_columns, describe_values};
 use super::labels::{is_statistic_name, strip_numbers};
-use super::numbers::NumberFormat;
-use super::table::{Row, Table, normalize_name, refuse_ambiguous_labels};
+use super::numbers::{NumberFormat, Quantity};
+use super::table::{Row, Table, normalize_name, refuse_ambiguous_labels, starts_with_digit};
 use super::{DataError, DataResult};
 use crate::latency_matrix::{LATENCY_RANGE, resolve_matrix};
 use crate::network::{MAX_ENTRY_COUNT, create_base_profile};
@@ -12,11 +12,19 @@ use slotsim_link::Region;
 use slotsim_types::{MILLISECOND, Nanos};
 use slotsim_values::error::describe_unknown_name;
 use slotsim_values::units::{Duration, MatrixEntry, Proportion};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use unicode_normalization::UnicodeNormalization;
 
 const MAX_ROW_COUNT: usize = 1_000_000;
 const PAIR_COLUMNS: [&str; 3] = ["source", "destination", "round_trip_ms"];
+
+const ROUND_TRIP_TIME: Quantity = Quantity {
+    name: "round trip",
+    unit: "ms",
+    max_value: (LATENCY_RANGE.end().0 / MILLISECOND) as f64,
+    remedy: "leave a failed measurement blank",
+};
 
 /// The spellings of a missing measurement, in lowercase.
 const MISSING_VALUES: [&str; 9] = ["", "-", "\u{2013}", "\u{2014}", "na", "n/a", "#n/a", "nan", "null"];
@@ -39,6 +47,8 @@ struct Measurements {
     times: HashMap<(usize, usize), Vec<Nanos>>,
     /// The first line in which each pair has a time of zero.
     zero_lines: HashMap<(usize, usize), usize>,
+    /// Each time in milliseconds, with its line.
+    cells: Vec<(usize, f64)>,
     row_count: usize,
     used_columns: Vec<usize>,
 }
@@ -46,13 +56,7 @@ struct Measurements {
 /// Sets `network.round_trip_times` from the CSV in `text`, and `network.regions` unless it is set. Returns a
 /// description of the file.
 pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> DataResult<String> {
-    let is_matrix_header = |row: &Row, next_row: Option<&Row>| {
-        let label = next_row.map(|next_row| next_row.get_cell(0)).filter(|label| !label.is_empty());
-        // A symmetric matrix without names also repeats a cell of its first row, but has only numbers there.
-        (row.iter_cells().any(|cell| !is_missing(cell) && cell.parse::<f64>().is_err()) || is_missing(row.get_cell(0)))
-            && label.is_some_and(|label| row.find_columns(label).any(|column| column > 0))
-    };
-    let matrix_table = Table::find(text, is_matrix_header);
+    let matrix_table = Table::find(text, |row, next_rows| find_name_column(row, next_rows).is_some());
     // The corner of a matrix, or the title of a pivot table, may have the name of a column of pairs.
     let pair_table = Table::find_with_columns(text, &PAIR_COLUMNS[1..]).filter(|Table { header, .. }| {
         let is_title = header.iter_cells().filter(|cell| !cell.is_empty()).count() < PAIR_COLUMNS.len();
@@ -64,9 +68,10 @@ pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> Data
         (read_matrix(&table, network.regions.is_some())?, table)
     } else {
         let message = "expected the columns `source`, `destination` and `round_trip_ms`, or a matrix with the same \
-                       region names in its first row and its first column";
+                       region names in its header and in one column";
         return Err(DataError::new(None, message));
     };
+    ROUND_TRIP_TIME.refuse_placeholder(measurements.cells.iter().copied())?;
     let regions = network.regions.clone().unwrap_or_else(|| measurements.list_default_regions(network));
     if regions.len() > MAX_ENTRY_COUNT {
         let remedy = "list those to use in `network.regions`";
@@ -78,7 +83,19 @@ pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> Data
     let mut matrix: Vec<Vec<MatrixEntry>> = ids.iter().map(create_row).collect::<DataResult<_>>()?;
     clear_zero_triangle(&mut matrix);
     let names: Vec<&str> = regions.iter().map(|region| region.name.as_str()).collect();
-    resolve_matrix(&matrix, &names, false).map_err(|error| DataError::new(None, error.message))?;
+    resolve_matrix(&matrix, &names, false).map_err(|error| {
+        let mut pairs = (0..ids.len()).flat_map(|from| (0..ids.len()).map(move |to| (from, to)));
+        match pairs.find(|&(from, to)| from != to && matrix[from][to].0 == Some(Duration(0))) {
+            Some((from, to)) => ROUND_TRIP_TIME.create_error(
+                measurements.zero_lines[&(ids[from], ids[to])],
+                &format!(
+                    "the time from `{}` to `{}` is zero, which stands for a missing value",
+                    names[from], names[to]
+                ),
+            ),
+            None => DataError::new(None, error.message),
+        }
+    })?;
     let times = matrix.iter().flatten().filter_map(|entry| Some(entry.0?.0 as f64 / MILLISECOND as f64));
     let description = format!(
         "{} rows, with {} regions of which {} are used: {}{}{}",
@@ -94,9 +111,10 @@ pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> Data
 }
 
 /// Returns an error if the corner of a matrix, or a title above it, names another unit than milliseconds.
-fn refuse_other_units(table: &Table) -> DataResult<()> {
+fn refuse_other_units(table: &Table, corner_column: usize) -> DataResult<()> {
     let titles = table.iter_title_rows().map(|row| (row.line, Vec::from_iter(row.iter_cells()).join(" ")));
-    for (line, text) in [(table.header.line, table.header.get_cell(0).to_owned())].into_iter().chain(titles) {
+    for (line, text) in [(table.header.line, table.header.get_cell(corner_column).to_owned())].into_iter().chain(titles)
+    {
         let lowercase_text = text.to_lowercase();
         let has_word =
             |word: &str| lowercase_text.split(|character: char| !character.is_alphabetic()).any(|other| other == word);
@@ -154,62 +172,97 @@ fn read_pairs(table: &Table, are_regions_listed: bool) -> DataResult<Measurement
     Ok(measurements)
 }
 
+/// Returns the column in which the most `next_rows` name another column of `header`, if that is the header of a matrix.
+fn find_name_column(header: &Row, next_rows: &[&Row]) -> Option<usize> {
+    let is_text = |cell: &str| !is_missing(cell) && !starts_with_digit(cell);
+    let mut columns_by_name = HashMap::new();
+    header.iter_cells().enumerate().for_each(|(column, cell)| _ = columns_by_name.insert(normalize_name(cell), column));
+    let count_names = |column: usize| {
+        // The rows of a symmetric matrix repeat each other's numbers. So numbers are names only below a corner.
+        let may_have_numbers = column == 0 && header.get_cell(0).parse::<f64>().is_err();
+        let labels = next_rows.iter().map(|row| row.get_cell(column));
+        let names =
+            labels.filter(|label| !is_missing(label) && (may_have_numbers || is_text(label))).map(normalize_name);
+        let matches = names.filter_map(|name| columns_by_name.get(&name).filter(|&&other| other != column));
+        matches.collect::<HashSet<_>>().len()
+    };
+    let counts = (0..header.iter_cells().count()).map(|column| (count_names(column), Reverse(column)));
+    // A title can name a region too, but the header follows it, and has no time.
+    let has_times = next_rows.first()?.iter_cells().skip(1).any(|cell| !is_text(cell));
+    counts.max().filter(|&(count, _)| count > 0 && has_times).map(|(_, Reverse(column))| column)
+}
+
 fn read_matrix(table: &Table, are_regions_listed: bool) -> DataResult<Measurements> {
     let header = &table.header;
     let column_count = header.iter_cells().count();
-    let rows = table.read_data_rows(MAX_ROW_COUNT / column_count)?;
+    let name_column = find_name_column(header, &Vec::from_iter(&table.read_first_rows())).unwrap_or(0);
+    let rows = table.read_rows_except(MAX_ROW_COUNT / column_count, |row| {
+        row.is_aggregate_label(0) || row.is_aggregate_label(name_column)
+    })?;
     table.refuse_row_names(&rows, &[])?;
-    refuse_other_units(table)?;
+    refuse_other_units(table, name_column)?;
     if !are_regions_listed {
-        refuse_ambiguous_labels(&rows, [0])?;
+        refuse_ambiguous_labels(&rows, [name_column])?;
     }
+    let own_rows = Vec::from_iter((0..column_count).map(|column| find_own_row(header, column, &rows, name_column)));
+    // The columns before the names describe the rows, unless the names follow the times.
+    let first_column = if own_rows[..name_column].iter().any(Option::is_some) { 0 } else { name_column };
     // Text in a region's column is an error, which shows a list of pairs whose first row was taken for a header.
-    let row_names: HashSet<_> = rows.iter().map(|row| fold_name(&read_name(row, 0))).collect();
     let has_times = |&column: &usize| {
-        let is_region = row_names.contains(&fold_name(&read_name(header, column)));
-        let is_time = |cell: &str| cell.contains(char::is_numeric) || (is_region && !is_missing(cell));
-        rows.iter().any(|row| is_time(row.get_cell(column)))
+        let is_time = |cell: &str| cell.contains(char::is_numeric) || (own_rows[column].is_some() && !is_missing(cell));
+        column != name_column
+            && !header.is_aggregate_label(column)
+            && rows.iter().any(|row| is_time(row.get_cell(column)))
     };
-    let columns: Vec<usize> =
-        (1..column_count).filter(has_times).filter(|&column| !header.is_aggregate_label(column)).collect();
+    let columns = Vec::from_iter((first_column..column_count).filter(has_times));
     let format = NumberFormat::detect(table, &rows, &columns)?;
-    let used_columns = [&[0], &columns[..]].concat();
+    let used_columns = [&[name_column], &columns[..]].concat();
     let mut measurements = Measurements { row_count: rows.len(), used_columns, ..Measurements::default() };
     for row in &rows {
+        let source = measurements.add_region(row, name_column)?;
         for &column in &columns {
-            let pair = (measurements.add_region(row, 0)?, measurements.add_region(header, column)?);
-            measurements.add_time(pair, row.line, read_time(table, format, row, column)?);
+            let destination = match own_rows[column] {
+                Some(index) => measurements.add_region(&rows[index], name_column)?,
+                None => measurements.add_region(header, column)?,
+            };
+            measurements.add_time((source, destination), row.line, read_time(table, format, row, column)?);
         }
     }
-    let row_ids = rows.iter().map(|row| measurements.add_region(row, 0)).collect::<DataResult<HashSet<_>>>()?;
-    // A lower triangle without its diagonal has no row for its first column.
-    let column_ids =
-        columns.iter().map(|&column| measurements.add_region(header, column)).collect::<DataResult<HashSet<_>>>()?;
-    let first_name = columns.first().map(|&column| normalize_name(header.get_cell(column)));
-    let is_triangle = !row_ids.is_subset(&column_ids)
-        && !measurements.has_both_directions()
-        && rows.iter().all(|row| Some(normalize_name(row.get_cell(0))) != first_name);
-    for &column in columns.iter().skip(usize::from(is_triangle)) {
-        if !are_regions_listed && !row_ids.contains(&measurements.add_region(header, column)?) {
-            let remedy = "remove it, add a row for it, or list the regions to use in `network.regions`";
-            let message = format!("no row has the name of the column `{}`; {remedy}", header.get_cell(column));
-            return Err(DataError::new(header.line, message));
-        }
+    if are_regions_listed {
+        return Ok(measurements);
     }
-    // Such a triangle may also have no column for one row.
-    let column_names: HashSet<_> = (1..column_count).map(|column| fold_name(&read_name(header, column))).collect();
-    let (matched_rows, unmatched_rows): (Vec<&Row>, Vec<&Row>) =
-        rows.iter().partition(|row| column_names.contains(&fold_name(&read_name(row, 0))));
-    let omitted_column_count = usize::from(is_triangle && matched_rows.len() < columns.len());
-    if !are_regions_listed && let Some(row) = unmatched_rows.get(omitted_column_count) {
+    let unmatched_columns = Vec::from_iter(columns.iter().filter(|&&column| own_rows[column].is_none()));
+    let get_name = |row: &Row| fold_name(&read_name(row, name_column));
+    let matched_names: HashSet<_> = own_rows.iter().flatten().map(|&index| get_name(&rows[index])).collect();
+    let unmatched_rows = Vec::from_iter(rows.iter().filter(|row| !matched_names.contains(&get_name(row))));
+    // A triangle without its diagonal may have no row for one region, and no column for another.
+    let omitted_count = usize::from(!measurements.has_both_directions());
+    if let Some(&&column) = unmatched_columns.last().filter(|_| unmatched_columns.len() > omitted_count) {
+        let remedy = "remove it, add a row for it, or list the regions to use in `network.regions`";
+        let message = format!("no row has the name of the column `{}`; {remedy}", header.get_cell(column));
+        return Err(DataError::new(header.line, message));
+    }
+    if let Some(row) = unmatched_rows.last().filter(|_| unmatched_rows.len() > omitted_count) {
         let remedy = "remove it, add a column for it, or list the regions to use in `network.regions`";
-        let message = format!("no column has the name of the row `{}`; {remedy}", row.get_cell(0));
+        let message = format!("no column has the name of the row `{}`; {remedy}", row.get_cell(name_column));
         return Err(DataError::new(row.line, message));
     }
-    if !are_regions_listed {
-        measurements.refuse_statistic_regions(&rows, &[0])?;
-    }
+    measurements.refuse_statistic_regions(&rows, &[name_column])?;
     Ok(measurements)
+}
+
+/// Returns the index of a row that has the name of `column`. If only one name differs from it in no more than its punctuation,
+/// that counts too, because R writes the column of `us-east-1` as `us.east.1`.
+fn find_own_row(header: &Row, column: usize, rows: &[Row], name_column: usize) -> Option<usize> {
+    let name = fold_name(&read_name(header, column));
+    if column == name_column || name.is_empty() {
+        return None;
+    }
+    let row_names = rows.iter().map(|row| fold_name(&read_name(row, name_column))).enumerate();
+    let similar_names =
+        Vec::from_iter(row_names.filter(|(_, row_name)| normalize_name(row_name) == normalize_name(&name)));
+    let is_unique = similar_names.iter().all(|(_, row_name)| *row_name == similar_names[0].1);
+    similar_names.iter().find(|(_, row_name)| is_unique || *row_name == name).map(|&(index, _)| index)
 }
 
 fn is_missing(cell: &str) -> bool {
@@ -221,8 +274,8 @@ fn read_time(table: &Table, format: NumberFormat, row: &Row, column: usize) -> D
     if is_missing(row.get_cell(column)) {
         return Ok(None);
     }
-    let max_milliseconds = (LATENCY_RANGE.end().0 / MILLISECOND) as f64;
-    let milliseconds = format.read_cell(row, column, table.header.get_cell(column), "ms", max_milliseconds)?;
+    let milliseconds =
+        format.read_cell(row, column, &Quantity { name: table.header.get_cell(column), ..ROUND_TRIP_TIME })?;
     Ok(Some((milliseconds * MILLISECOND as f64).round() as Nanos))
 }
 
@@ -254,6 +307,7 @@ impl Measurements {
             self.zero_lines.entry(pair).or_insert(line);
         }
         if let Some(time) = time {
+            self.cells.push((line, time as f64 / MILLISECOND as f64));
             self.times.entry(pair).or_default().push(time);
         }
     }

@@ -16,6 +16,43 @@ pub(super) struct NumberFormat {
 const DECIMAL_POINT: NumberFormat = NumberFormat { decimal_separator: '.', group_separator: ',' };
 const DECIMAL_COMMA: NumberFormat = NumberFormat { decimal_separator: ',', group_separator: '.' };
 
+/// What a column measures.
+pub(super) struct Quantity<'a> {
+    /// The name of the column in errors.
+    pub name: &'a str,
+    /// It may follow the number in a cell.
+    pub unit: &'a str,
+    pub max_value: f64,
+    /// What to do about a cell without a measurement.
+    pub remedy: &'a str,
+}
+
+impl Quantity<'_> {
+    pub fn create_error(&self, line: usize, cause: &str) -> DataError {
+        DataError::new(line, format!("{}: {cause}; {}", self.name, self.remedy))
+    }
+
+    /// Returns an error if the largest of `values`, each with its line, is a placeholder such as 9999 or 65535, and more than
+    /// twice every other value. A measurement is hardly ever both.
+    pub fn refuse_placeholder(&self, values: impl Iterator<Item = (usize, f64)> + Clone) -> DataResult<()> {
+        let Some((line, maximum)) = values.clone().reduce(|first, next| if next.1 > first.1 { next } else { first })
+        else {
+            return Ok(());
+        };
+        let digits = maximum.to_string().replace('.', "");
+        let is_placeholder =
+            (maximum >= 999.0 && digits.bytes().all(|digit| digit == b'9')) || [32_767.0, 65_535.0].contains(&maximum);
+        let next_value = values.map(|(_, value)| value).filter(|&value| value < maximum).fold(0.0, f64::max);
+        match is_placeholder && next_value > 0.0 && maximum > 2.0 * next_value {
+            true => Err(self.create_error(
+                line,
+                &format!("{maximum} stands for a missing value, because no other exceeds {next_value}"),
+            )),
+            false => Ok(()),
+        }
+    }
+}
+
 impl NumberFormat {
     /// Returns the format of the first number in `columns` that is valid in only one. Without such a number, a cell
     /// such as `1,234` is refused, and `1.234` is too unless commas delimit the file.
@@ -39,9 +76,9 @@ impl NumberFormat {
         Err(DataError::new(line, format!("`{cell}` may be {first} or {second}; {remedy}")))
     }
 
-    /// Returns the number in `column` of `row`, which must be from 0 to `max_value` and may be followed by `unit`.
-    /// Errors call the column `name`.
-    pub fn read_cell(self, row: &Row, column: usize, name: &str, unit: &str, max_value: f64) -> DataResult<f64> {
+    /// Returns the number in `column` of `row`.
+    pub fn read_cell(self, row: &Row, column: usize, quantity: &Quantity) -> DataResult<f64> {
+        let &Quantity { unit, max_value, .. } = quantity;
         let cell = row.get_cell(column);
         let cause = match self.parse_number(cell.trim_end_matches(unit).trim_end()) {
             Some(number) if (0.0..=max_value).contains(&number) => return Ok(number),
@@ -49,7 +86,7 @@ impl NumberFormat {
             None if cell.is_empty() => "the cell is empty".into(),
             None => self.describe_invalid_cell(cell),
         };
-        Err(DataError::new(row.line, format!("{name}: {cause}")))
+        Err(quantity.create_error(row.line, &cause))
     }
 
     pub fn describe_invalid_cell(self, cell: &str) -> String {

@@ -89,11 +89,17 @@ fn get_values(block: &WorkloadRow) -> [f64; 2] {
 
 /// Returns the summaries of the times and of the sizes. `blocks` is not empty.
 fn summarize_blocks<'a>(blocks: impl Iterator<Item = &'a WorkloadRow> + Clone) -> [Summary; 2] {
-    [0, 1].map(|field| Summary::new(blocks.clone().map(|block| get_values(block)[field]).collect()))
+    // A spreadsheet's formulas skip the time of a failed proof.
+    let has_times = blocks.clone().any(|block| !block.has_failed);
+    [0, 1].map(|field| {
+        let measured = blocks.clone().filter(|block| field > 0 || !block.has_failed || !has_times);
+        Summary::new(measured.map(|block| get_values(block)[field]).collect())
+    })
 }
 
 fn has_statistic(block: &WorkloadRow, statistic: Statistic, summaries: &[Summary; 2]) -> bool {
-    summaries.iter().zip(get_values(block)).all(|(summary, value)| summary.has_value(statistic, value))
+    !block.has_failed
+        && summaries.iter().zip(get_values(block)).all(|(summary, value)| summary.has_value(statistic, value))
 }
 
 /// Finds a label that suggests a statistic, and each of whose rows has this statistic of the rows above or below it.

@@ -118,13 +118,14 @@ impl Row {
 }
 
 impl Table {
-    /// Returns the table whose header is the first row that `is_header` accepts, given that row and the next one.
-    pub fn find(text: &str, is_header: impl Fn(&Row, Option<&Row>) -> bool) -> Option<Table> {
+    /// Returns the table whose header is the first row that `is_header` accepts, given that row and the next ones.
+    pub fn find(text: &str, is_header: impl Fn(&Row, &[&Row]) -> bool) -> Option<Table> {
         let text = strip_empty_columns(text.replace("\r\n", "\n").replace('\r', "\n"));
         let (delimiter, header) = DELIMITERS.into_iter().find_map(|delimiter| {
             let mut rows: Vec<Row> = read_rows(&text, delimiter).take(MAX_HEADER_ROW_COUNT).collect();
-            let find_next_row = |index: usize| rows[index + 1..].iter().find(|row| !row.has_comment_prefix());
-            let is_candidate = |&index: &usize| is_header(&rows[index], find_next_row(index));
+            let list_next_rows =
+                |index: usize| Vec::from_iter(rows[index + 1..].iter().filter(|row| !row.has_comment_prefix()));
+            let is_candidate = |&index: &usize| is_header(&rows[index], &list_next_rows(index));
             let first_index = (0..rows.len()).find(is_candidate)?;
             // A header may start with `#`, but so may a comment above it that names the columns.
             let plain_index = (first_index..rows.len()).find(|&index| !rows[index].has_comment_prefix());
@@ -158,6 +159,12 @@ impl Table {
     /// Returns the rows after the header, without comments, repeated headers and aggregates. There is at least one.
     pub fn read_data_rows(&self, max_row_count: usize) -> DataResult<Vec<Row>> {
         self.read_rows_except(max_row_count, |row| row.is_aggregate_label(0))
+    }
+
+    /// Returns the first rows after the header, without comments.
+    pub fn read_first_rows(&self) -> Vec<Row> {
+        let rows = read_rows(&self.text, self.delimiter).take(MAX_HEADER_ROW_COUNT);
+        rows.filter(|row| row.line > self.header.line && !row.has_comment_prefix()).collect()
     }
 
     /// Returns the rows that [`Table::read_data_rows`] skips for a label such as `Average`.

@@ -2,16 +2,16 @@
 
 use super::description::{describe_ignored_columns, describe_values};
 use super::footer::{MAX_FOOTER_ROW_COUNT, refuse_irregular_labels, refuse_totals};
-use super::numbers::NumberFormat;
+use super::numbers::{NumberFormat, Quantity};
 use super::statistics::{is_statistic_of, refuse_statistic_rows};
 use super::table::{Row, Table, create_aggregate_error, normalize_name, refuse_ambiguous_labels, starts_with_digit};
 use super::{DataError, DataResult};
 use crate::economics::MAX_BLOCK_VALUE;
+use slotsim_values::distribution::find_median;
 use slotsim_values::units::Size;
-use std::collections::HashMap;
+use std::{collections::HashMap, fmt::Display};
 
 const MAX_ROW_COUNT: usize = 1_000_000;
-const MAX_PROVING_MS: f64 = 3_600_000.0;
 /// A column with fractions whose values are all below this is taken to be in ETH, and refused.
 const MIN_PLAUSIBLE_GWEI: f64 = 1000.0;
 
@@ -19,13 +19,37 @@ const PROVING_COLUMN: &str = "proving_ms";
 const PAYLOAD_COLUMN: &str = "payload_bytes";
 const VALUE_COLUMN: &str = "block_value";
 
+/// It replaces the proving time of a block that got no proof.
+const FAILED_PROOF: &str = "failed";
+
+const PROVING_TIME: Quantity = Quantity {
+    name: PROVING_COLUMN,
+    unit: "ms",
+    max_value: 3_600_000.0,
+    remedy: "write `failed` if the block got no proof, or delete the row if it was not measured",
+};
+const PAYLOAD_SIZE: Quantity = Quantity {
+    name: PAYLOAD_COLUMN,
+    unit: "B",
+    max_value: u32::MAX as f64,
+    remedy: "write the size, or delete the row",
+};
+const BLOCK_VALUE: Quantity = Quantity {
+    name: VALUE_COLUMN,
+    unit: "gwei",
+    max_value: MAX_BLOCK_VALUE,
+    remedy: "write the value, or delete the row or the column",
+};
+
 const RATING_SPELLINGS: [[&str; 3]; 3] =
     [["low", "average", "high"], ["Low", "Average", "High"], ["LOW", "AVERAGE", "HIGH"]];
 
 /// One measured block, in real-world units.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct WorkloadRow {
+    /// If the proof has failed, this is the median of the other rows, which its builder expects.
     pub proving_ms: f64,
+    pub has_failed: bool,
     pub payload_bytes: u32,
     /// In gwei. Either every row of a file has one, or none.
     pub block_value: Option<f64>,
@@ -47,13 +71,28 @@ pub(crate) fn parse_workload_rows(text: &str, max_payload_size: Size) -> DataRes
 /// Returns the rows of a user's file, and their description.
 pub(super) fn read_workload_file(text: &str, max_payload_size: Size) -> DataResult<(Vec<WorkloadRow>, String)> {
     let ParsedWorkload { header, columns, rows, blocks } = parse_workload(text, max_payload_size)?;
+    // A stored table is exempt, because its run has used these values.
+    let times = || {
+        rows.iter().zip(&blocks).filter(|(_, block)| !block.has_failed).map(|(row, block)| (row.line, block.proving_ms))
+    };
+    if let Some((line, _)) = times().find(|&(_, time)| time == 0.0) {
+        return Err(PROVING_TIME.create_error(line, "0 stands for a missing value, because every proof takes time"));
+    }
+    PROVING_TIME.refuse_placeholder(times())?;
+    PAYLOAD_SIZE
+        .refuse_placeholder(rows.iter().zip(&blocks).map(|(row, block)| (row.line, block.payload_bytes.into())))?;
     if !columns.contains(&0) {
         refuse_irregular_labels(&rows, 0)?;
     }
-    refuse_totals(&rows, &Vec::from_iter(blocks.iter().map(|block| [block.proving_ms, block.payload_bytes.into()])))?;
+    let get_values =
+        |block: &WorkloadRow| [(!block.has_failed).then_some(block.proving_ms), Some(block.payload_bytes.into())];
+    refuse_totals(&rows, &Vec::from_iter(blocks.iter().map(get_values)))?;
     let mut description = format!("{} rows", blocks.len());
+    if let failed_count @ 1.. = blocks.len() - times().count() {
+        description += &format!(", of which {failed_count} `{FAILED_PROOF}`");
+    }
     let values = [
-        ("ms", blocks.iter().map(|block| block.proving_ms).collect()),
+        ("ms", times().map(|(_, time)| time).collect()),
         ("bytes", blocks.iter().map(|block| block.payload_bytes.into()).collect()),
         ("gwei", blocks.iter().filter_map(|block| block.block_value).collect()),
     ];
@@ -92,26 +131,34 @@ fn parse_workload(text: &str, max_payload_size: Size) -> DataResult<ParsedWorklo
     refuse_ambiguous_labels(&rows, label_columns.iter().copied())?;
     let format = NumberFormat::detect(&table, &rows, &columns)?;
     let parse_row = |row: &Row| {
-        let payload_bytes = format.read_cell(row, payload_column, PAYLOAD_COLUMN, "B", u32::MAX.into())?;
+        let payload_bytes = format.read_cell(row, payload_column, &PAYLOAD_SIZE)?;
         if payload_bytes.fract() != 0.0 || payload_bytes > max_payload_size.0 as f64 {
             let expected = format!("expected a whole number up to payload.max_size, which is {max_payload_size}");
             return Err(DataError::new(row.line, format!("{PAYLOAD_COLUMN}: found {payload_bytes}; {expected}")));
         }
-        let read_value = |column| format.read_cell(row, column, VALUE_COLUMN, "gwei", MAX_BLOCK_VALUE);
+        let read_value = |column| format.read_cell(row, column, &BLOCK_VALUE);
+        let has_failed = row.get_cell(proving_column).eq_ignore_ascii_case(FAILED_PROOF);
         Ok(WorkloadRow {
-            proving_ms: format.read_cell(row, proving_column, PROVING_COLUMN, "ms", MAX_PROVING_MS)?,
+            proving_ms: if has_failed { 0.0 } else { format.read_cell(row, proving_column, &PROVING_TIME)? },
+            has_failed,
             payload_bytes: payload_bytes as u32,
             block_value: value_column.map(read_value).transpose()?,
         })
     };
-    let blocks = rows.iter().map(parse_row).collect::<DataResult<Vec<_>>>()?;
+    let mut blocks = rows.iter().map(parse_row).collect::<DataResult<Vec<_>>>()?;
+    fill_failed_times(&mut blocks)?;
     for &column in label_columns.iter().filter(|column| !columns.contains(column)) {
         refuse_statistic_rows(&rows, &blocks, column)?;
     }
     let parse_footer = |row: &Row| {
-        let proving_ms = format.read_cell(row, proving_column, PROVING_COLUMN, "ms", MAX_PROVING_MS).ok()?;
-        let payload_bytes = format.read_cell(row, payload_column, PAYLOAD_COLUMN, "B", u32::MAX.into()).ok()?;
-        Some(WorkloadRow { proving_ms, payload_bytes: payload_bytes.round() as u32, block_value: None })
+        let proving_ms = format.read_cell(row, proving_column, &PROVING_TIME).ok()?;
+        let payload_bytes = format.read_cell(row, payload_column, &PAYLOAD_SIZE).ok()?;
+        Some(WorkloadRow {
+            proving_ms,
+            has_failed: false,
+            payload_bytes: payload_bytes.round() as u32,
+            block_value: None,
+        })
     };
     refuse_unmatched_central_rows(&table, &rows, &blocks, parse_footer)?;
     let iter_values = || blocks.iter().filter_map(|row| row.block_value);
@@ -120,6 +167,19 @@ fn parse_workload(text: &str, max_payload_size: Size) -> DataResult<ParsedWorklo
         return Err(DataError::new(None, message));
     }
     Ok(ParsedWorkload { header: table.header, columns, rows, blocks })
+}
+
+/// Gives the blocks whose proof has failed the median time of the others.
+fn fill_failed_times(blocks: &mut [WorkloadRow]) -> DataResult<()> {
+    let times = Vec::from_iter(blocks.iter().filter(|block| !block.has_failed).map(|block| block.proving_ms));
+    if times.is_empty() {
+        let message =
+            format!("{PROVING_COLUMN} is `{FAILED_PROOF}` in every row; the fault `prover-outage` fails every proof");
+        return Err(DataError::new(None, message));
+    }
+    let median = find_median(times);
+    blocks.iter_mut().filter(|block| block.has_failed).for_each(|block| block.proving_ms = median);
+    Ok(())
 }
 
 /// Returns the data rows. They include those with a label such as `average` if it may name a kind of block: if the
@@ -179,7 +239,8 @@ pub(super) fn format_rows(rows: &[WorkloadRow]) -> String {
     let mut text = format!("{PROVING_COLUMN},{PAYLOAD_COLUMN}{value_header}\n");
     text.extend(rows.iter().map(|row| {
         let value_cell = row.block_value.map(|value| format!(",{value}")).unwrap_or_default();
-        format!("{},{}{value_cell}\n", row.proving_ms, row.payload_bytes)
+        let time_cell: &dyn Display = if row.has_failed { &FAILED_PROOF } else { &row.proving_ms };
+        format!("{time_cell},{}{value_cell}\n", row.payload_bytes)
     }));
     text
 }

@@ -3,8 +3,9 @@
 use crate::*;
 use slotsim_scenario::remove_workload_tables;
 use slotsim_types::{MILLISECOND, NodeId, Slot, Workload};
+use std::collections::BTreeSet;
 
-const WORKLOAD: &str = "workload.file = 'data.csv'\n";
+const WORKLOAD: &str = "workload = { file = 'data.csv', order = 'sequence' }\n";
 const LATENCY: &str = "network.latency_file = 'data.csv'\n";
 const BLOCKS: &str =
     "proving_ms,payload_bytes,block_value\n6600.5,1200000,45000000\n810,64000,1250000\n7100,950,9000\n";
@@ -58,6 +59,100 @@ fn random_order_draws_whole_rows_from_the_seed() {
     let counts = EXPECTED_BLOCKS.map(|expected| blocks.iter().filter(|&&block| block == expected).count());
     assert!(counts.iter().sum::<usize>() == 3000 && counts.iter().all(|&count| count > 900), "{counts:?}");
     assert_ne!(draw_blocks("seed=2"), blocks);
+}
+
+#[test]
+fn default_order_takes_each_row_once_in_each_pass_from_format_version_7_on() {
+    let rows: String = (1..=500).map(|index| format!("{},{index}\n", 1000 + index)).collect();
+    let list_sizes = |assignments: &[&str]| {
+        let scenario =
+            load_with_file("workload.file = 'data.csv'", format!("proving_ms,payload_bytes\n{rows}"), assignments);
+        let stored_scenario = parse_scenario(&scenario.unwrap().to_toml());
+        Vec::from_iter(list_blocks(&stored_scenario, 1000).into_iter().map(|(_, size, _)| size))
+    };
+    let (sizes, expected) = (list_sizes(&[]), Vec::from_iter(1..=500));
+    let mean_size = sizes[..100].iter().sum::<u32>() / 100;
+    assert!((200..300).contains(&mean_size) && sizes[..500] != sizes[500..], "{mean_size}");
+    for pass in sizes.chunks(500) {
+        assert_eq!(Vec::from_iter(BTreeSet::from_iter(pass.iter().copied())), expected);
+    }
+    assert_ne!(list_sizes(&["seed=2"]), sizes);
+    assert_eq!(list_sizes(&["format_version=6"]), expected.repeat(2));
+}
+
+#[test]
+fn failed_row_declares_the_median_cost_and_gets_no_proof() {
+    let contents = "proving_ms,payload_bytes\n1000,10\nFailed,20\n3000,30\n9000,40\n";
+    let scenario = load_with_file(WORKLOAD, contents, &["prover.overrides=[{ slots = 6, cost = '7ms' }]"]).unwrap();
+    assert!(scenario.get_settings().data_files[0].description.contains("4 rows, of which 1 `failed`"));
+    let workload = create_workload(&parse_scenario(&scenario.to_toml()));
+    let get_block = |slot| {
+        let plan = workload.get_bid_plan(Slot(slot), FIRST_BUILDER, Default::default());
+        let proof_count = workload.list_proving_times(Slot(slot), FIRST_BUILDER, plan.proving_cost).len();
+        (plan.proving_cost / MILLISECOND, plan.payload_bytes, proof_count)
+    };
+    assert_eq!([1, 2, 6, 10].map(get_block), [(100, 10, 1), (300, 20, 0), (7, 20, 1), (300, 20, 0)]);
+    assert_refused(WORKLOAD, "proving_ms,payload_bytes\nfailed,1\n", "`failed` in every row");
+    for footer in ["13000,100", "4333.3,25"] {
+        assert_refused(WORKLOAD, format!("{contents}{footer}\n"), "line 6: the row has the sums or means");
+    }
+}
+
+#[test]
+fn value_that_can_only_be_missing_is_refused_with_its_line_and_the_remedy() {
+    for cell in ["0", "0.0", "-1", "", "NA", "NaN", "null", "inf", "timeout", "9999", "99999.9", "65535", "2147483647"]
+    {
+        let contents = format!("block,proving_ms,payload_bytes\n1,1200,10\n2,{cell},20\n3,3100,35\n");
+        assert_refused(WORKLOAD, &contents, "line 3: proving_ms: ");
+        assert_refused(WORKLOAD, &contents, "write `failed` if the block got no proof");
+    }
+    assert_refused(WORKLOAD, "proving_ms,payload_bytes\n5,10\n6,999999\n", "line 3: payload_bytes: 999999 stands for");
+    for cell in ["0", "-1", "999", "9999.0", "timeout"] {
+        let contents = format!(",a,b,c\na,1,20,30\nb,20,2,{cell}\nc,30,40,3\n");
+        assert_refused(LATENCY, &contents, "line 3: ");
+        assert_refused(LATENCY, &contents, "leave a failed measurement blank");
+    }
+    load_with_file(WORKLOAD, "proving_ms,payload_bytes\n9999,0\n8200,5\n", &[]).unwrap();
+    parse_scenario("workload.table = { source = 'stored.csv', csv = \"proving_ms,payload_bytes\\n0,5\" }");
+}
+
+#[test]
+fn columns_of_a_matrix_match_by_name_in_any_order() {
+    let names = ["eu-1", "us-1", "us-2"];
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    let expected = ["eu-1=1", "us-1=1", "us-2=1", "0s,20ms,30ms", "20ms,0s,40ms", "30ms,40ms,0s"];
+    for (row_order, column_order) in orders.into_iter().flat_map(|rows| orders.map(|columns| (rows, columns))) {
+        for (is_triangle, name_index, has_ids) in
+            [(false, 0, false), (true, 0, false), (false, 0, true), (false, 1, false), (false, 3, false)]
+        {
+            // A triangle has no row for the first region, and no column for the last.
+            let columns = column_order.into_iter().filter(|&column| !is_triangle || column < 2);
+            let format_row = |id: &str, name: &str, mut cells: Vec<String>| {
+                cells.insert(name_index, name.into());
+                format!("{}{}\n", if has_ids { id } else { "" }, cells.join(","))
+            };
+            // R replaces the hyphens of a header.
+            let header = columns.clone().map(|column| names[column].replace('-', if has_ids { "." } else { "-" }));
+            let mut contents = format_row("id,", "region", header.collect());
+            for row in row_order.into_iter().filter(|&row| !is_triangle || row > 0) {
+                let has_time = |column| column < row || (column > row && !is_triangle);
+                let cells =
+                    columns.clone().map(|it| if has_time(it) { format!("{}0", 1 + row + it) } else { String::new() });
+                contents += &format_row(&format!("{row},"), names[row], cells.collect());
+            }
+            let scenario = load_with_file(LATENCY, &contents, &[]).unwrap_or_else(|error| panic!("{contents}{error}"));
+            let mirrored = parse_scenario(&scenario.to_toml());
+            let expected_scenario =
+                load_with_file(LATENCY, ",eu-1,us-1,us-2\neu-1,,20,30\nus-1,20,,40\nus-2,30,40,\n", &[]).unwrap();
+            assert_eq!(describe_network(&expected_scenario), expected);
+            assert_eq!(create_config(&mirrored), create_config(&expected_scenario), "{contents}");
+            let times = |scenario: &Scenario| {
+                [1, 2, 3, 4, 5].map(|node| scenario.get_topology().get_latency(NodeId(0), NodeId(node)))
+            };
+            assert_eq!(times(&mirrored), times(&expected_scenario), "{contents}");
+        }
+    }
+    assert_refused(LATENCY, "1,20,30,a\n20,2,40,b\n30,40,3,c\n", "expected the columns");
 }
 
 #[test]
