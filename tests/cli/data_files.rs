@@ -10,7 +10,8 @@ use crate::engine_agreement::assert_engines_agree;
 use crate::hosts::{create_host_options, write_launcher};
 
 const BLOCKS: &str = "Proving (ms);Payload bytes;Block value\r\n240,0;1000;7000\r\n480;2000;8000\r\n720;3000;9000\r\n";
-const STAKES: &str = "name,stake_wei\na,64000000000000000001\nb,32000000000000000000\nc,1\nd,48000000000000000000\n";
+const STAKES: &str =
+    "name,stake_wei\na,64000000000000000001\nb,32000000000000000000\nc,1\nd,48e18\ne,32e18\nf,32e18\ng,40e18\n";
 const PINGS: &str = "source,destination,round_trip_ms\neast,west,80\neast,east,10\nwest,west,10\n";
 
 fn create_workspace() -> Workspace {

@@ -94,6 +94,14 @@ fn stakes_in_wei_give_the_virtual_rows() {
 }
 
 #[test]
+fn fixed_placement_gives_the_virtual_rows() {
+    let settings = "network.seed = 9\nbuilders.regions = ['west', 'west']
+        network.regions = [{ name = 'east', share = 1 }, { name = 'west', share = 1 }]
+        network.round_trip_times = [['10ms', '80ms'], ['10ms']]";
+    assert_engines_agree(&Workspace::new(8, settings), "--clock fast");
+}
+
+#[test]
 fn blocks_that_fit_the_deadline_give_the_virtual_rows() {
     let settings = "builders.strategies = [{ builders = 'all', strategy = 'fit-deadline' }]
         builders.safety_margin = '97%'\nprover.estimate_error = 0.5";

@@ -111,6 +111,10 @@ struct NodeLink {
     packet_loss_threshold: u64,
 }
 
+fn derive_pair_key(seed: u64) -> u64 {
+    derive_random(seed, "link-pair", &[])
+}
+
 impl Topology {
     /// Creates the links of the nodes in `assignments`, which is indexed by [`NodeId`].
     ///
@@ -155,7 +159,7 @@ impl Topology {
             region_count,
             tick,
             region_latencies: profile.round_trip_times.iter().flatten().map(|time| count_ticks(time / 2)).collect(),
-            pair_key: derive_random(options.seed, "link-pair", &[]),
+            pair_key: derive_pair_key(options.seed),
             message_key: derive_random(options.seed, "link-message", &[]),
             slot_duration: None,
             pair_spread: convert_share(options.pair_spread),
@@ -325,6 +329,11 @@ impl Topology {
     #[inline]
     pub(crate) fn restarts_after_idle(&self) -> bool {
         self.transport == TransportModel::Tcp
+    }
+
+    /// Draws the latency of each pair from `seed`. Jitter and loss keep [`TopologyOptions::seed`].
+    pub fn set_pair_seed(&mut self, seed: u64) {
+        self.pair_key = derive_pair_key(seed);
     }
 
     /// Makes the jitter and loss of a message independent of the messages of earlier slots.

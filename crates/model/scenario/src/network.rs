@@ -23,20 +23,51 @@ pub(crate) fn resolve_topology(
     config: &Config,
     is_new_run: bool,
 ) -> SettingResult<(Topology, NodeLabels)> {
-    let network = &settings.network;
-    let profile = resolve_profile(settings, config)?;
+    let prefix_key = |error: SettingError| error.prefix_key("network");
+    let profile = resolve_profile(settings, config).map_err(prefix_key)?;
+    // TOML integers are signed.
+    let network_seed = check_range("network.seed", settings.network.seed.unwrap_or(config.seed), 0..=i64::MAX as u64)?;
     let mut labels = NodeLabels {
         format_version: settings.format_version,
         is_new_run,
         region_names: profile.regions.iter().map(|region| region.name.clone()).collect(),
         class_names: profile.classes.iter().map(|class| class.name.clone()).collect(),
-        assignments: profile.assign_nodes(config.seed, config.validator_count, config.builder_count),
+        assignments: profile.assign_nodes(network_seed, config.validator_count, config.builder_count),
     };
+    place_builders(&mut labels, &settings.builders.regions, config)?;
+    let topology = create_topology(settings, config, &profile, &mut labels, network_seed).map_err(prefix_key)?;
+    Ok((topology, labels))
+}
+
+/// Moves the first builders to `regions`.
+fn place_builders(labels: &mut NodeLabels, regions: &[String], config: &Config) -> SettingResult {
+    if regions.len() > config.builder_count as usize {
+        let message = format!("{} entries exceed builders.count, {}", regions.len(), config.builder_count);
+        return Err(SettingError::new("builders.regions", message));
+    }
+    for (index, (builder, name)) in config.iter_builders().zip(regions).enumerate() {
+        let rename_key = |error: SettingError| SettingError::new(format!("builders.regions.{index}"), error.message);
+        labels.assignments[builder.as_usize()].region =
+            labels.find_label(LabelKind::Region, name).map_err(rename_key)?;
+    }
+    Ok(())
+}
+
+/// Applies `network.overrides` to `labels`, and returns their topology. The keys of errors are relative to `network`.
+fn create_topology(
+    settings: &Settings,
+    config: &Config,
+    profile: &Profile,
+    labels: &mut NodeLabels,
+    network_seed: u64,
+) -> SettingResult<Topology> {
+    let network = &settings.network;
     for (index, node_override) in network.overrides.iter().enumerate() {
-        let seed = derive_random(config.seed, "link-override", &[index as u64]);
+        let seed = derive_random(network_seed, "link-override", &[index as u64]);
         // A selection sees the links that the earlier overrides have left.
-        let config = &Config { placements: list_placements(&labels.assignments, &profile), ..config.clone() };
-        apply_override(&mut labels, node_override, config, seed)
+        let config =
+            &Config { placements: list_placements(&labels.assignments, profile), seed: network_seed, ..config.clone() };
+        apply_override(labels, node_override, config, seed)
             .map_err(|error| error.prefix_key(format!("overrides.{index}")))?;
     }
     if config.transport == TransportModel::Host && settings.get_network_time_scale() != 1.0 {
@@ -58,11 +89,12 @@ pub(crate) fn resolve_topology(
         packet_loss: resolve_packet_loss(network.packet_loss, config)?,
         uplink_buffer: network.uplink_buffer.map(|time| resolve_uplink_buffer(time, config)).transpose()?,
     };
-    let mut topology = Topology::new(&profile, &labels.assignments, options);
+    let mut topology = Topology::new(profile, &labels.assignments, options);
+    topology.set_pair_seed(network_seed);
     if settings.format_version >= 4 {
         topology.restart_draws_each_slot(slot_duration);
     }
-    Ok((topology, labels))
+    Ok(topology)
 }
 
 fn resolve_packet_loss(packet_loss: Share, config: &Config) -> SettingResult<f64> {

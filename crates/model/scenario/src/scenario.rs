@@ -75,8 +75,7 @@ impl Scenario {
         let distributions = Arc::new(resolve_workload(&settings)?);
         settings.builders.win_shares = Some(get_win_shares(&settings));
         settings.payload.size = Some(get_size_distribution(&settings));
-        let (topology, labels) =
-            network::resolve_topology(&settings, &config, is_new_run).map_err(|error| error.prefix_key("network"))?;
+        let (topology, labels) = network::resolve_topology(&settings, &config, is_new_run)?;
         config.placements = topology.get_placements().to_vec();
         config.gossip.round_trip_time = topology.estimate_round_trip_time();
         let earlier = Scenario::resolve_earlier_settings(&settings, voting_rules)?;

@@ -118,6 +118,9 @@ define_table! {
         win_shares: Option<Vec<Share>> = None,
         /// The proving speeds of builders 0, 1, ...; the others have speed 1. Proving time is cost divided by speed.
         speeds: Vec<f64> = Vec::new(),
+        /// The regions of builders 0, 1, ...; the seed of the network places the others.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        regions: Vec<String> = Vec::new(),
         /// The share of the proving budget that a `fit-deadline` builder leaves unused. Default: 20%.
         safety_margin: Option<Share> = None,
         /// The builders that no entry selects are `honest`. Later entries take precedence.
@@ -319,6 +322,8 @@ pub struct LatePayloadSettings {
 
 define_table! {
     NetworkSettings {
+        /// Decides each node's region and class, and each pair's latency, so that runs with other seeds share them. Default: `seed`.
+        seed: Option<u64> = None,
         /// Supplies `regions`, `round_trip_times` and `classes` where they are not given.
         profile: ProfileName = ProfileName::Global,
         /// Real-world latency is divided, and bandwidth multiplied, by this. Default: `timing.speedup`, or 1

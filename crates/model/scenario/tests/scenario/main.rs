@@ -9,6 +9,7 @@ mod faults;
 mod fork;
 mod large_schedules;
 mod loading;
+mod placement;
 mod removed_settings;
 mod selectors;
 mod spellings;

@@ -164,6 +164,19 @@ impl Settings {
         } else {
             String::new()
         };
+        let mut network_random = random.fork("network seed");
+        let network_seed = match network_random.draw_boolean(20) {
+            true => format!("seed = {}\n", network_random.draw_integer(0..=1000)),
+            false => String::new(),
+        };
+        let builder_regions = match profile == "global" && network_random.draw_boolean(20) {
+            true => {
+                let indices = 0..network_random.draw_integer(1..=builder_count);
+                let regions = indices.map(|_| network_random.choose_item(&["europe", "na-east", "australia"]));
+                format!("regions = {:?}\n", Vec::from_iter(regions))
+            }
+            false => String::new(),
+        };
         let tables = format!(
             r#"
 [validators]
@@ -172,7 +185,7 @@ count = {validator_count}
 [builders]
 count = {builder_count}
 win_shares = {win_shares}
-{strategy_keys}
+{builder_regions}{strategy_keys}
 [timing]
 slot = "{slot_ms}ms"
 prevote_deadline = "{prevote_percent}%"
@@ -197,7 +210,7 @@ cost = {{ uniform = ["1ms", "{max_cost_ms}ms"] }}
 proof_wire_size = "{proof_size}B"
 {estimate_error}{proof_systems}
 [network]
-profile = "{profile}"
+{network_seed}profile = "{profile}"
 transport = "{transport}"
 congestion_control = "{congestion_control}"
 time_scale = {time_scale:?}
