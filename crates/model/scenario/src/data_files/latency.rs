@@ -218,11 +218,16 @@ fn read_matrix(table: &Table, are_regions_listed: bool) -> DataResult<Measuremen
     let format = NumberFormat::detect(table, &rows, &columns)?;
     let used_columns = [&[name_column], &columns[..]].concat();
     let mut measurements = Measurements { row_count: rows.len(), used_columns, ..Measurements::default() };
+    let get_name = |row: &Row| fold_name(&read_name(row, name_column));
+    let find_respelled_row = |column: usize| {
+        own_rows[column].map(|index| &rows[index]).filter(|row| get_name(row) != fold_name(&read_name(header, column)))
+    };
+    let respelled_rows = Vec::from_iter((0..column_count).map(find_respelled_row));
     for row in &rows {
         let source = measurements.add_region(row, name_column)?;
         for &column in &columns {
-            let destination = match own_rows[column] {
-                Some(index) => measurements.add_region(&rows[index], name_column)?,
+            let destination = match respelled_rows[column] {
+                Some(row) => measurements.add_region(row, name_column)?,
                 None => measurements.add_region(header, column)?,
             };
             measurements.add_time((source, destination), row.line, read_time(table, format, row, column)?);
@@ -232,11 +237,16 @@ fn read_matrix(table: &Table, are_regions_listed: bool) -> DataResult<Measuremen
         return Ok(measurements);
     }
     let unmatched_columns = Vec::from_iter(columns.iter().filter(|&&column| own_rows[column].is_none()));
-    let get_name = |row: &Row| fold_name(&read_name(row, name_column));
-    let matched_names: HashSet<_> = own_rows.iter().flatten().map(|&index| get_name(&rows[index])).collect();
-    let unmatched_rows = Vec::from_iter(rows.iter().filter(|row| !matched_names.contains(&get_name(row))));
-    // A triangle without its diagonal may have no row for one region, and no column for another.
-    let omitted_count = usize::from(!measurements.has_both_directions());
+    let list_unmatched_rows = |columns: &[usize]| {
+        let names: HashSet<_> = columns.iter().filter_map(|&column| Some(get_name(&rows[own_rows[column]?]))).collect();
+        Vec::from_iter(rows.iter().filter(|row| !names.contains(&get_name(row))))
+    };
+    let unmatched_rows = list_unmatched_rows(&Vec::from_iter(0..column_count));
+    // A triangle without its diagonal has no row for one region, and no times in the column of another.
+    let is_triangle = !unmatched_columns.is_empty()
+        && !list_unmatched_rows(&columns).is_empty()
+        && !measurements.has_both_directions();
+    let omitted_count = usize::from(is_triangle);
     if let Some(&&column) = unmatched_columns.last().filter(|_| unmatched_columns.len() > omitted_count) {
         let remedy = "remove it, add a row for it, or list the regions to use in `network.regions`";
         let message = format!("no row has the name of the column `{}`; {remedy}", header.get_cell(column));
@@ -312,10 +322,10 @@ impl Measurements {
         }
     }
 
-    /// Returns whether two regions have a time above zero in each direction, which none have in a triangle.
+    /// Returns whether a pair has a time above zero in each direction, which none has in a triangle without its diagonal.
     fn has_both_directions(&self) -> bool {
         let is_measured = |pair| self.times.get(&pair).is_some_and(|times| times.iter().any(|&time| time > 0));
-        self.times.keys().any(|&(from, to)| from != to && is_measured((from, to)) && is_measured((to, from)))
+        self.times.keys().any(|&(from, to)| is_measured((from, to)) && is_measured((to, from)))
     }
 
     /// Returns an error if a region in `columns` has a statistic's name, and is not one of a series such as `P4`, `P5`.

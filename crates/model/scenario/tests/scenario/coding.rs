@@ -44,6 +44,6 @@ fn real_code_has_the_limits_that_its_error_states() {
     for rate in ["1/8", "1/3", "1/2", "2/3", "7/8"] {
         assert!(is_supported(32_768, &format!("protocol.coding_rate = '{rate}'")), "{rate}");
     }
-    assert!(!is_supported(49_153, "protocol.coding_rate = '1/2'"));
+    assert_eq!([65_536, 65_537].map(|count| is_supported(count, "protocol.coding_rate = '1/2'")), [true, false]);
     assert!(is_supported(12_000, "validators.stakes = [1e9]"));
 }

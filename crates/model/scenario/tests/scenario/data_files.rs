@@ -120,7 +120,7 @@ fn value_that_can_only_be_missing_is_refused_with_its_line_and_the_remedy() {
 fn columns_of_a_matrix_match_by_name_in_any_order() {
     let names = ["eu-1", "us-1", "us-2"];
     let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
-    let expected = ["eu-1=1", "us-1=1", "us-2=1", "0s,20ms,30ms", "20ms,0s,40ms", "30ms,40ms,0s"];
+    let expected = ["eu-1=1", "us-1=1", "us-2=1", "0us,20ms,30ms", "20ms,0us,40ms", "30ms,40ms,0us"];
     for (row_order, column_order) in orders.into_iter().flat_map(|rows| orders.map(|columns| (rows, columns))) {
         for (is_triangle, name_index, has_ids) in
             [(false, 0, false), (true, 0, false), (false, 0, true), (false, 1, false), (false, 3, false)]
@@ -171,7 +171,8 @@ fn resolved_scenario_holds_the_rows_and_its_validator_part_does_not() {
     let text = load_with_file(WORKLOAD, format!("proving_ms,payload_bytes\n{rows}"), &[]).unwrap().to_toml();
     let blocks = list_blocks(&parse_scenario(&text), 50_000);
     assert!((1..).zip(blocks).all(|(index, (cost, size, _))| (cost, size) == (i64::from(index) * MILLISECOND, index)));
-    assert_eq!(remove_workload_tables(&text), remove_workload_tables(&parse_scenario("").to_toml()));
+    let text_without_rows = parse_scenario("workload.order = 'sequence'").to_toml();
+    assert_eq!(remove_workload_tables(&text), remove_workload_tables(&text_without_rows));
     let replaced = load_with_file(&text, BLOCKS, &["workload.file=data.csv"]).unwrap();
     assert_eq!(list_blocks(&replaced, 3), EXPECTED_BLOCKS);
 }
@@ -473,8 +474,8 @@ fn matrix_row_without_a_column_is_refused() {
         (",a,b\na,4,90\nb,90,5\nAverage,47,47\nMax,90,90", "line 5: no column has the name of the row `Max`"),
         (",a,b\na,4,\nb,90,5\nValidators,300,500", "line 4: no column"),
         (",a,b\nb,20,\nc,30,40\np95,30,40", "line 4: no column"),
-        (",us-east,b\nus east,4,90\nb,90,5", "line 1: no row has the name of the column `us-east`"),
-        (",us-east,b\nus east,4,\nb,90,5", "line 1: no row"),
+        (",us-est,b\nus east,4,90\nb,90,5", "line 1: no row has the name of the column `us-est`"),
+        (",us-est,b\nus east,4,\nb,90,5", "line 1: no row"),
         (",nodes,a,b\na,300,4,90\nb,500,90,5\nMax,500,90,90", "line 1: no row"),
     ] {
         assert_refused(LATENCY, contents, expected);
@@ -726,7 +727,9 @@ fn totals_are_refused_with_a_number_for_a_label_and_without_labels() {
     }
     let contents = "proving_ms,payload_bytes\n500,10\n900,70\n600,20\n2000,100\n";
     assert_refused(WORKLOAD, contents, "line 5: the row has the sums");
-    let stored_scenario = parse_scenario(&format!("workload.table = {{ source = 'a.csv', csv = {contents:?} }}"));
+    let stored_scenario = parse_scenario(&format!(
+        "workload.order = 'sequence'\nworkload.table = {{ source = 'a.csv', csv = {contents:?} }}"
+    ));
     assert_eq!(list_blocks(&stored_scenario, 4)[3].1, 100);
 }
 

@@ -11,7 +11,7 @@ fn seeds_cover_large_networks_stake_limits_fastest_validators_and_strategies() {
     assert!(count_cases(&|case| case.to_string().contains("validators = \"fastest:")) >= 100);
     assert!(count_cases(&|case| case["builders"].to_string().contains("rational")) >= 100);
     assert!(count_cases(&|case| case["timing"].get("speedup").is_some() && case.to_string().contains("16MB")) >= 10);
-    assert!(count_cases(&|case| case["network"].get("seed").is_some()) >= 100);
+    assert!(count_cases(&|case| case.get("network").is_some_and(|network| network.get("seed").is_some())) >= 100);
     assert!(count_cases(&|case| case["builders"].get("regions").is_some()) >= 100);
     let is_byzantine_set_changing = |case: &toml::Table| match &list_validator_sets(case, "equivocate")[..] {
         [first, .., last] => first.len() > 2 && last.len() > 2 && first.iter().all(|index| !last.contains(index)),
