@@ -102,6 +102,25 @@ fn fixed_placement_gives_the_virtual_rows() {
 }
 
 #[test]
+fn warmup_is_left_out_by_both_engines_by_check_and_by_sweeps() {
+    let workspace = Workspace::new(8, "warmup_slots = 4\nfaults = [{ kind = 'prover-outage', slots = '2-3,6' }]");
+    assert_engines_agree(&workspace, "--clock fast");
+    for name in ["out", "virtual"] {
+        let slots = RunDirectory::open(&workspace.get_path(name)).unwrap().read_summary().unwrap().slots;
+        assert_eq!((slots.warmup_outcomes.noop, slots.noop_reasons.values().sum::<u64>()), (2, 1));
+        assert_output(&workspace.execute(&format!("check {name}")), 0, "warm-up");
+    }
+    assert_output(&workspace.execute("sweep small.toml --vary warmup_slots=0,4 --seeds 1 --output sweep"), 0, "");
+    let means = fs::read_to_string(workspace.get_path("sweep/means.csv")).unwrap();
+    let noop_rows = means.lines().filter(|line| line.contains(",noop_percent,"));
+    assert!(
+        noop_rows.zip([",37.5,", ",25"]).filter(|(line, expected)| line.contains(expected)).count() == 2,
+        "{means}"
+    );
+    assert_output(&workspace.execute("run small.toml --slots 4"), 2, "leaves none of the 4 slots");
+}
+
+#[test]
 fn blocks_that_fit_the_deadline_give_the_virtual_rows() {
     let settings = "builders.strategies = [{ builders = 'all', strategy = 'fit-deadline' }]
         builders.safety_margin = '97%'\nprover.estimate_error = 0.5";

@@ -322,6 +322,8 @@ impl Analysis {
                 proposed_block_count: activity.blocks.iter().filter(|block| block.proposal.is_some()).count(),
             };
             self.attacks.add_outcome(BlockRef { slot, id: block.id }, &outcome);
+        }
+        if self.statistics.slots.is_measured(&row) {
             self.statistics.remove_samples(other_arrivals.iter().map(|(index, histogram)| (*index, histogram)));
             self.statistics.add_missing_arrivals(slot, missing_receivers);
         }

@@ -10,7 +10,7 @@ use slotsim_state::Saveable;
 use std::collections::BTreeMap;
 
 /// An entry is `name: Type [rows] = statement`. The statement runs for each row, with `name` bound to the figure.
-/// `rows` is `All`, or `Unmarked` for a figure that leaves out the marked slots.
+/// `rows` is `All`, or `Measured` for a figure that leaves out the marked slots and the warm-up.
 macro_rules! define_statistics {
     (|$row:ident| $($(#[$attribute:meta])* $name:ident: $type:ty $([$rows:ident] = $update:expr)?,)*) => {
         /// A figure that format version 1 lacks has `#[serde(default)]`.
@@ -22,7 +22,7 @@ macro_rules! define_statistics {
         impl SlotStatistics {
             /// The times to save of the row may still change.
             pub(crate) fn add_row(&mut self, $row: &SlotRow) {
-                $($(if Rows::$rows == Rows::All || !$row.is_marked() {
+                $($(if Rows::$rows == Rows::All || self.is_measured($row) {
                     let $name = &mut self.$name;
                     $update;
                 })?)*
@@ -34,7 +34,7 @@ macro_rules! define_statistics {
 #[derive(PartialEq)]
 enum Rows {
     All,
-    Unmarked,
+    Measured,
 }
 
 define_statistics! {
@@ -45,17 +45,22 @@ define_statistics! {
     marked_slots: SlotSet [All] = if row.is_marked() { marked_slots.push(row.slot) },
     #[serde(default)]
     marked_outcomes: Outcomes [All] = if row.is_marked() { marked_outcomes.add_outcome(row.outcome) },
-    noop_reasons: BTreeMap<Reason, u64> [Unmarked] =
+    /// The scenario's setting, and the part of `outcomes` in those of its slots that are not marked.
+    #[serde(default, skip_serializing_if = "is_default")]
+    warmup_slots: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    warmup_outcomes: Outcomes,
+    noop_reasons: BTreeMap<Reason, u64> [Measured] =
         count_key(noop_reasons, (row.outcome == RowOutcome::Noop).then_some(row.reason)),
-    empty_reasons: BTreeMap<Reason, u64> [Unmarked] =
+    empty_reasons: BTreeMap<Reason, u64> [Measured] =
         count_key(empty_reasons, (row.outcome == RowOutcome::Empty).then_some(row.reason)),
     #[serde(default)]
-    loss_causes: BTreeMap<LossCause, u64> [Unmarked] = count_key(loss_causes, row.loss_cause),
-    fault_free: FaultFreeSlots [Unmarked] = fault_free.add_row(row),
+    loss_causes: BTreeMap<LossCause, u64> [Measured] = count_key(loss_causes, row.loss_cause),
+    fault_free: FaultFreeSlots [Measured] = fault_free.add_row(row),
     late_proofs_accepted: u64 [All] = *late_proofs_accepted += u64::from(row.reason == Reason::LateProofAccepted),
     timely_proofs_dropped: u64 [All] = *timely_proofs_dropped += u64::from(row.reason == Reason::TimelyProofDropped),
-    lost_slots: LostSlots [Unmarked] = lost_slots.add_row(row),
-    delay_bound: DelayBound [Unmarked] = delay_bound.add_row(row),
+    lost_slots: LostSlots [Measured] = lost_slots.add_row(row),
+    delay_bound: DelayBound [Measured] = delay_bound.add_row(row),
     /// How many runs of consecutive no-op blocks had each length. An empty slot does not end a run.
     noop_run_lengths: Vec<RunLength>,
     /// Slots in which at least W validators kept expired shards, because no recent snapshot was certified.
@@ -63,14 +68,31 @@ define_statistics! {
     overdue_deletion_slots: SlotSet,
     /// The payloads of proven blocks; `None` in a file before format version 5, or without rows.
     #[serde(default)]
-    proven_bytes: Option<u64> [Unmarked] = *proven_bytes.get_or_insert(0) += u64::from(row.get_proven_bytes()),
+    proven_bytes: Option<u64> [Measured] = *proven_bytes.get_or_insert(0) += u64::from(row.get_proven_bytes()),
     /// Absent unless a builder released too little of a payload for a rebuild.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    false_acceptances: Option<FalseAcceptances> [Unmarked] =
+    false_acceptances: Option<FalseAcceptances> [Measured] =
         if let Some(count) = row.false_acceptance_count { false_acceptances.get_or_insert_default().add_block(count) },
-    traffic: Traffic [Unmarked] = traffic.add_row(row),
-    builders: Vec<BuilderResult> [Unmarked] =
+    traffic: Traffic [Measured] = traffic.add_row(row),
+    builders: Vec<BuilderResult> [Measured] =
         if let Some(builder) = row.builder.and_then(|index| builders.get_mut(index as usize)) { builder.add_row(row) },
+}
+
+impl SlotStatistics {
+    /// Returns whether rates, percentiles and totals include `row`.
+    pub fn is_measured(&self, row: &SlotRow) -> bool {
+        !row.is_marked() && row.slot > self.warmup_slots
+    }
+
+    /// Returns the number of rows for which [`Self::is_measured`] is false.
+    pub fn count_unmeasured_slots(&self) -> u64 {
+        let Outcomes { proven, noop, empty, unsaved } = self.warmup_outcomes;
+        self.marked_slots.slot_count + proven + noop + empty + unsaved
+    }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 fn count_key<K: Ord>(counts: &mut BTreeMap<K, u64>, key: Option<K>) {
@@ -96,7 +118,7 @@ impl Outcomes {
     }
 }
 
-/// Unmarked slots without an injected fault or an exercised option.
+/// Measured slots without an injected fault or an exercised option.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, Saveable)]
 pub struct FaultFreeSlots {
     pub slot_count: u64,

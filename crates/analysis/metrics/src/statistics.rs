@@ -113,7 +113,8 @@ pub(crate) struct Statistics {
 impl Statistics {
     pub fn new(config: &Config, slot_count: u64) -> Statistics {
         let builders = (0..config.builder_count).map(|builder| BuilderResult { builder, ..Default::default() });
-        let mut slots = SlotStatistics { builders: builders.collect(), ..Default::default() };
+        let mut slots =
+            SlotStatistics { builders: builders.collect(), warmup_slots: config.warmup_slots, ..Default::default() };
         slots.delay_bound.bound_ms = to_milliseconds(config.timing.slot_duration - config.timing.observation_deadline);
         Statistics {
             slot_count,
@@ -139,12 +140,13 @@ impl Statistics {
     }
 
     pub fn add_batch(&mut self, batch: &SlotBatch, arrivals: &Arrivals, chain: &Chain) {
+        self.count_late_arrivals(arrivals);
+        let is_measured = |slot: u64| slot > self.slots.warmup_slots && !self.marked_slots.contains(&slot);
         let late_saves = batch.samples.iter().filter(|&(&(slot, kind), _)| {
-            kind == SampleKind::Saved && slot <= self.released_slot && !self.marked_slots.contains(&slot.0)
+            kind == SampleKind::Saved && slot <= self.released_slot && is_measured(slot.0)
         });
         self.missing_save_count =
             self.missing_save_count.saturating_sub(late_saves.map(|(_, it)| it.get_count()).sum());
-        self.count_late_arrivals(arrivals);
         let run_slots = 1..=self.slot_count;
         let samples = batch.samples.iter().map(|(&key, histogram)| (key, histogram));
         let groups = arrivals.groups.iter().filter(|(key, _)| {
@@ -152,7 +154,7 @@ impl Statistics {
             !saved.is_some_and(|saved| is_other_item(&saved.record, key.item))
         });
         let arrivals = groups.map(|(key, group)| ((key.slot, key.kind), &group.times));
-        let is_counted = |slot: u64| run_slots.contains(&slot) && !self.marked_slots.contains(&slot);
+        let is_counted = |slot: u64| run_slots.contains(&slot) && is_measured(slot);
         for ((_, kind), histogram) in samples.chain(arrivals).filter(|((slot, _), _)| is_counted(slot.0)) {
             let counts = &mut self.bin_counts[kind as usize];
             for &(bin, count) in &histogram.0 {
@@ -179,7 +181,7 @@ impl Statistics {
 
     /// Leaves `slot` out of the histograms, to which earlier batches have added its `samples`. Each has the index of its kind.
     pub fn mark_slot<'a>(&mut self, slot: u64, samples: impl Iterator<Item = (usize, &'a Histogram)>) {
-        if self.marked_slots.insert(slot) {
+        if self.marked_slots.insert(slot) && slot > self.slots.warmup_slots {
             self.remove_samples(samples);
         }
     }
@@ -224,8 +226,8 @@ impl Statistics {
     /// `missing_save_count` saves rank last in `row`, whose times to save are now final.
     pub fn add_released_row(&mut self, row: &SlotRow, missing_save_count: u64) {
         self.released_slot = Slot(row.slot);
-        self.transactions.iter_mut().for_each(|queue| queue.add_latencies(row));
-        self.missing_save_count += if row.is_marked() { 0 } else { missing_save_count };
+        self.transactions.iter_mut().for_each(|queue| queue.add_latencies(row, row.slot <= self.slots.warmup_slots));
+        self.missing_save_count += if self.slots.is_measured(row) { missing_save_count } else { 0 };
         self.digest = Digest::compute("slotsim/row", &(self.digest, row));
         self.model_digest = row.extend_model_digest(self.model_digest);
     }
@@ -233,11 +235,14 @@ impl Statistics {
     /// The times to save of `row` may still change.
     pub fn add_row(&mut self, row: &SlotRow) {
         self.slots.add_row(row);
+        if !self.slots.is_measured(row) && !row.is_marked() {
+            self.slots.warmup_outcomes.add_outcome(row.outcome);
+        }
         self.transactions.iter_mut().for_each(|queue| queue.add_row(row));
         if row.outcome == RowOutcome::Proven && self.noop_run_length > 0 {
             *self.noop_run_counts.entry(std::mem::take(&mut self.noop_run_length)).or_default() += 1;
         }
-        self.noop_run_length += u64::from(row.outcome == RowOutcome::Noop && !row.is_marked());
+        self.noop_run_length += u64::from(row.outcome == RowOutcome::Noop && self.slots.is_measured(row));
     }
 
     /// Completes the figures that depend on the last row.

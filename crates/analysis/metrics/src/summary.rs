@@ -150,7 +150,7 @@ impl Summary {
     /// `elapsed_slot_count` is below `slot_count` in an interrupted run, whose later slots count as unsaved but never began.
     pub(crate) fn derive_totals(&mut self, elapsed_slot_count: u64) {
         let seconds =
-            (elapsed_slot_count - self.slots.marked_slots.slot_count) as f64 * self.get_real_world_slot_seconds();
+            (elapsed_slot_count - self.slots.count_unmeasured_slots()) as f64 * self.get_real_world_slot_seconds();
         self.proven_bytes_per_second =
             self.slots.proven_bytes.map(|byte_count| (1e3 * byte_count as f64 / seconds).round() / 1e3);
         [self.transaction_latency_p50_ms, self.transaction_latency_p99_ms] =

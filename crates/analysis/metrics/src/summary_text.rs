@@ -35,6 +35,11 @@ impl Summary {
             counts += &format!(", {} not run or not saved", outcomes.unsaved);
         }
         let mut lines = vec![("slots", format!("{counts} of {}", self.slot_count))];
+        if let (count @ 1.., outcomes) = (slots.warmup_slots, slots.warmup_outcomes) {
+            let counts = format!("{} proven, {} no-op, {} empty", outcomes.proven, outcomes.noop, outcomes.empty);
+            lines
+                .push(("warm-up", format!("slots 1-{count}: {counts}; reasons, rates and percentiles leave them out")));
+        }
         for (label, reasons) in [("no-ops", &slots.noop_reasons), ("empty slots", &slots.empty_reasons)] {
             lines.extend((!reasons.is_empty()).then(|| (label, describe_reasons(reasons))));
         }

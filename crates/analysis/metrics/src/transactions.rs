@@ -16,6 +16,8 @@ pub(crate) struct TransactionQueue {
     released_slot: Slot,
     /// The transactions with a latency, by its bin.
     bin_counts: Vec<u64>,
+    /// The transactions that the blocks of the warm-up have included.
+    warmup_count: u64,
 }
 
 impl TransactionQueue {
@@ -27,6 +29,7 @@ impl TransactionQueue {
             proven_bytes: 0,
             released_slot: Slot::GENESIS,
             bin_counts: Vec::new(),
+            warmup_count: 0,
         })
     }
 
@@ -41,13 +44,14 @@ impl TransactionQueue {
 
     /// Adds the transactions of `row`, which count as saved once half of the nodes have saved it. The cost is
     /// proportional to the number of bins that they span.
-    pub fn add_latencies(&mut self, row: &SlotRow) {
+    pub fn add_latencies(&mut self, row: &SlotRow, is_warmup: bool) {
         self.released_slot = Slot(row.slot);
         let Some((save_ms, backlog_bytes)) = row.time_to_save_p50_ms.zip(row.backlog_bytes) else { return };
         let size = u64::from(self.arrivals.size_bytes);
         let backlog_count = backlog_bytes / size;
         let included_count = (u64::from(row.get_proven_bytes()) / size).min(backlog_count);
-        if included_count == 0 {
+        if included_count == 0 || is_warmup {
+            self.warmup_count += included_count;
             return;
         }
         // Transaction i, counting from 1, arrives i intervals after the bid cutoff of slot 0.
@@ -76,6 +80,8 @@ impl TransactionQueue {
 
     /// Returns the number of arrivals up to the bid cutoff of the latest row that have no latency.
     pub fn count_unsaved_transactions(&self) -> u64 {
-        self.arrivals.count_arrivals(self.released_slot).saturating_sub(self.bin_counts.iter().sum())
+        self.arrivals
+            .count_arrivals(self.released_slot)
+            .saturating_sub(self.warmup_count + self.bin_counts.iter().sum::<u64>())
     }
 }

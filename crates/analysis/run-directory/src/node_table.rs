@@ -114,7 +114,9 @@ impl NodeMeasurements {
     pub fn add_arrivals(&mut self, options: &RecorderOptions, slot: Slot, raw_arrivals: &RawArrivals) {
         let (config, scale) = (&options.config, BinScale::new(options.config.timing.slot_duration));
         // Later arrivals belong to a catch-up.
-        let is_counted = |key: &ArrivalKey| slot <= options.scenario.get_final_slot().min(key.slot + 1);
+        let is_counted = |key: &ArrivalKey| {
+            slot <= options.scenario.get_final_slot().min(key.slot + 1) && key.slot.0 > config.warmup_slots
+        };
         for (key, arrivals) in raw_arrivals.iter().filter(|(key, _)| is_counted(key)) {
             let Some(kind_index) = ARRIVAL_KINDS.iter().position(|&kind| kind == key.kind) else { continue };
             for arrival in arrivals {
@@ -217,7 +219,8 @@ impl NodeTable {
     pub fn add_slot_row(&mut self, slot_row: &SlotRow) {
         let builder_index = slot_row.builder.or(slot_row.victim_builder);
         let builder = builder_index.map(|index| self.options.config.get_builder_id(index));
-        for node in builder.into_iter().chain([NodeId(slot_row.proposer)]).filter(|_| !slot_row.is_marked()) {
+        let is_measured = !slot_row.is_marked() && slot_row.slot > self.options.config.warmup_slots;
+        for node in builder.into_iter().chain([NodeId(slot_row.proposer)]).filter(|_| is_measured) {
             let row = &mut self.rows[node.as_usize()];
             match slot_row.outcome {
                 RowOutcome::Proven => row.proven_count += 1,

@@ -657,7 +657,7 @@ fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
         late_payloads: None,
         release_probability: None,
     });
-    pilot.virtual_engine.real_backend = false;
+    (pilot.virtual_engine.real_backend, pilot.warmup_slots) = (false, None);
     resolve_variant(pilot)
 }
 

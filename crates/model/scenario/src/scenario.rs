@@ -65,6 +65,14 @@ impl Scenario {
         check_range("slots", settings.slots, 1..=MAX_SLOT_COUNT)?;
         check_range("extra_slots", settings.extra_slots, 2..=MAX_SLOT_COUNT)?;
         let mut config = protocol::resolve_config(&settings, voting_rules)?;
+        config.warmup_slots = settings.warmup_slots.unwrap_or(0);
+        if is_new_run && config.warmup_slots >= settings.slots {
+            let message = format!(
+                "{} leaves none of the {} slots to measure; raise `slots`",
+                config.warmup_slots, settings.slots
+            );
+            return Err(SettingError::new("warmup_slots", message));
+        }
         if is_new_run && settings.virtual_engine.real_backend {
             check_real_code(&config)?;
         }

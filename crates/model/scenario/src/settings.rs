@@ -48,6 +48,8 @@ define_table! {
         seed: u64 = 1,
         /// The number of slots that have faults and results. Slots start at 1.
         slots: u64 = 50_000,
+        /// The first of `slots`, which rates, percentiles and totals leave out. They have rows, and their promises are checked. Default: 0.
+        warmup_slots: Option<u64> = None,
         /// Fault-free slots that follow, so that the last slot is saved and restarted nodes recover.
         extra_slots: u64 = 8,
         /// The faults that `--slots` dropped or shortened. It is written for the run's summary, and changes nothing.

@@ -66,6 +66,9 @@ pub struct Config {
     /// The no-ops per block, in [`crate::NOOP_UNIT`]s, above which the penalty grows; `None` for a constant penalty.
     #[serde(default, skip_serializing_if = "is_default")]
     pub noop_target: Option<u64>,
+    /// The first slots, which the results' rates and percentiles leave out. No node reads it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub warmup_slots: u64,
     /// Indexed by [`NodeId`]. Overlays use it to prefer near and fast peers.
     pub placements: Vec<Placement>,
 }
@@ -443,6 +446,7 @@ impl Config {
             transactions: None,
             stakes: None,
             noop_target: None,
+            warmup_slots: 0,
             placements: vec![placement; (validator_count + builder_count) as usize],
         }
     }

@@ -46,15 +46,20 @@ function describeMarks(kinds) {
   return kinds ? [`This slot is in the outage of an unplanned failure: ${kinds.replaceAll("+", ", ")}.`] : [];
 }
 
-/** Returns the counts of the unmarked slots with each outcome, of those with an accepted late proof, and of all. */
-function countUnmarkedSlots({ statistics, columns, row_count }) {
-  const { outcomes, marked_outcomes, marked_slots, late_proofs_accepted } = statistics;
-  const counts = Object.entries(outcomes).map(([outcome, count]) => [outcome, count - marked_outcomes[outcome]]);
-  const isMarkedLateProof = (reason, index) => reason === "late-proof-accepted" && columns.unplanned_failure[index];
+/** Returns whether shares and percentiles include the row with `index`: it is neither marked nor in the warm-up. */
+function isMeasuredRow({ statistics, columns }, index) {
+  return !columns.unplanned_failure[index] && columns.slot[index] > (statistics.warmup_slots ?? 0);
+}
+
+/** Returns the counts of the measured slots with each outcome, of those with an accepted late proof, and of all. */
+function countMeasuredSlots(run) {
+  const { outcomes, marked_outcomes, marked_slots, warmup_outcomes = {}, late_proofs_accepted } = run.statistics;
+  const countSlots = ([outcome, count]) => [outcome, count - marked_outcomes[outcome] - (warmup_outcomes[outcome] ?? 0)];
+  const isUnmeasuredLateProof = (reason, index) => reason === "late-proof-accepted" && !isMeasuredRow(run, index);
   return {
-    outcomes: Object.fromEntries(counts),
-    late_proofs_accepted: late_proofs_accepted - columns.reason.filter(isMarkedLateProof).length,
-    slotCount: row_count - marked_slots.slot_count,
+    outcomes: Object.fromEntries(Object.entries(outcomes).map(countSlots)),
+    late_proofs_accepted: late_proofs_accepted - run.columns.reason.filter(isUnmeasuredLateProof).length,
+    slotCount: run.row_count - marked_slots.slot_count - d3.sum(Object.values(warmup_outcomes)),
   };
 }
 

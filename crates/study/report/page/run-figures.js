@@ -9,9 +9,10 @@ const GWEI_PER_ETH = 1e9;
  * Returns `[time, count]` pairs in increasing time: the summary's histogram over all nodes, or without a summary the
  * median of each slot.
  */
-function getHistogram({ summary, columns }, histogramName, medianColumn) {
+function getHistogram(run, histogramName, medianColumn) {
+  const { summary, columns } = run;
   if (summary) return summary.histograms[histogramName];
-  const times = columns[medianColumn].filter((time, index) => time !== null && !columns.unplanned_failure[index]);
+  const times = columns[medianColumn].filter((time, index) => time !== null && isMeasuredRow(run, index));
   return d3.sort(
     d3.rollups(
       times,
@@ -97,13 +98,14 @@ function createTimeToSaveFigure(run) {
 }
 
 /** Returns the timely share against the proof's release time: over all releases, and close to the deadline. */
-function createTimelyShareFigures({ columns, parameters }) {
+function createTimelyShareFigures(run) {
+  const { columns, parameters } = run;
   const releases = columns.slot.flatMap((slot, index) => {
     const [proof_release_ms, outcome] = [columns.proof_release_ms[index], columns.outcome[index]];
     const stakePercent = columns.timely_stake_percent?.[index];
     const timely_share =
       stakePercent == null ? columns.timely_count[index] / parameters.validator_count : stakePercent / 100;
-    return proof_release_ms === null || columns.unplanned_failure[index]
+    return proof_release_ms === null || !isMeasuredRow(run, index)
       ? []
       : { slot, proof_release_ms, timely_share, outcome };
   });
@@ -307,8 +309,10 @@ function createDelayTable({ statistics: { delay_bound } }) {
   });
 }
 
-function createTrafficTable({ statistics: { traffic, marked_slots }, parameters, row_count }) {
-  const nodeSlotCount = (parameters.validator_count + parameters.builder_count) * (row_count - marked_slots.slot_count);
+function createTrafficTable(run) {
+  const { parameters } = run;
+  const { traffic } = run.statistics;
+  const nodeSlotCount = (parameters.validator_count + parameters.builder_count) * countMeasuredSlots(run).slotCount;
   const defineColumn = (title, key) => ({
     title,
     getValue: (row) => (row.quantity === "messages" ? row[key] : formatBytes(row[key])),

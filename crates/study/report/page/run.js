@@ -92,7 +92,7 @@ function createPromiseCard({ findings, summary }, name, showSlot) {
 
 function createFigureCards(run) {
   const { summary, state, row_count, columns } = run;
-  const { outcomes, late_proofs_accepted, slotCount } = countUnmarkedSlots(run);
+  const { outcomes, late_proofs_accepted, slotCount } = countMeasuredSlots(run);
   const createCard = (title, value, note) =>
     createElement(
       "div",
@@ -101,8 +101,9 @@ function createFigureCards(run) {
       createElement("div", { className: "value" }, value),
       createMutedText(note),
     );
+  const slotNote = formatCount(slotCount, "slot") + (run.statistics.warmup_slots ? " after the warm-up" : "");
   const createShareCard = (title, count) =>
-    createCard(title, formatShare(count, slotCount), `${formatNumber(count)} of ${formatCount(slotCount, "slot")}`);
+    createCard(title, formatShare(count, slotCount), `${formatNumber(count)} of ${slotNote}`);
   const lateProofCard = late_proofs_accepted > 0 && createShareCard("Late proof accepted", late_proofs_accepted);
   const cards = [
     createShareCard(lateProofCard ? "Proven on time" : "Proven", outcomes.proven - late_proofs_accepted),

@@ -162,7 +162,7 @@ impl Metric {
     }
 
     pub fn sample_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Sample> {
-        Some(self.measure_unmarked_slots(summary, rows)?.sample)
+        Some(self.measure_slots(summary, rows)?.sample)
     }
 
     /// Returns the value in `run` minus that in `baseline`, with an interval if this is a rate.
@@ -176,15 +176,18 @@ impl Metric {
     }
 
     pub(crate) fn measure_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Measurement> {
-        let Measurement { sample, events } = self.measure_unmarked_slots(summary, rows)?;
+        let Measurement { sample, events } = self.measure_slots(summary, rows)?;
         // Without the marked slots, the index of an event is no longer its slot.
         Some(Measurement { sample, events: events.filter(|_| summary.slots.marked_slots.slot_count == 0) })
     }
 
-    fn measure_unmarked_slots(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Measurement> {
+    fn measure_slots(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Measurement> {
+        let (all_rows, rows) = (rows, &rows[rows.partition_point(|row| row.slot <= summary.slots.warmup_slots)..]);
         match self.source {
             Source::Rows(classify_row) => measure_rows(classify_row, rows),
-            Source::Slots(get_slots) => measure_slot_set(get_slots(summary)?, rows),
+            Source::Slots(get_slots) => {
+                measure_slot_set(get_slots(summary)?, all_rows, |row| summary.slots.is_measured(row))
+            }
             Source::Validators(get_count) => {
                 let counts = Vec::from_iter(rows.iter().filter(|row| !row.is_marked()).filter_map(get_count));
                 let rate = RateSample::from_counts(&counts, summary.validator_count)?;
@@ -313,7 +316,7 @@ fn measure_rows(classify_row: fn(&SlotRow) -> Option<bool>, rows: &[SlotRow]) ->
 
 /// A set lists only its first ranges, so the slots up to the last of those give the dispersion. Its members after
 /// `slot_count`, among the extra slots, do not count.
-fn measure_slot_set(slots: &SlotSet, rows: &[SlotRow]) -> Option<Measurement> {
+fn measure_slot_set(slots: &SlotSet, rows: &[SlotRow], is_measured: impl Fn(&SlotRow) -> bool) -> Option<Measurement> {
     let slot_count = rows.len() as u64;
     let is_cut = slots.range_count > slots.ranges.len() as u64;
     let listed_slot_count = slots.ranges.last().filter(|_| is_cut).map_or(slot_count, |range| range.1.min(slot_count));
@@ -323,10 +326,11 @@ fn measure_slot_set(slots: &SlotSet, rows: &[SlotRow]) -> Option<Measurement> {
     }
     let excess_count =
         slots.last_range.map_or(0, |(first, last)| last.saturating_sub(slot_count.max(first.max(1) - 1)));
-    let marked_count = events.iter().zip(rows).filter(|&(&is_event, row)| is_event && row.is_marked()).count() as u64;
-    let events: Vec<_> = events.iter().zip(rows).filter(|(_, row)| !row.is_marked()).map(|(&event, _)| event).collect();
-    let slot_count = rows.iter().filter(|row| !row.is_marked()).count() as u64;
-    let event_count = (slots.slot_count - excess_count - marked_count).min(slot_count);
+    let unmeasured_count =
+        events.iter().zip(rows).filter(|&(&is_event, row)| is_event && !is_measured(row)).count() as u64;
+    let events: Vec<_> = events.iter().zip(rows).filter(|(_, row)| is_measured(row)).map(|(&event, _)| event).collect();
+    let slot_count = rows.iter().filter(|row| is_measured(row)).count() as u64;
+    let event_count = (slots.slot_count - excess_count - unmeasured_count).min(slot_count);
     Some(Measurement::from_rate(RateSample { event_count, slot_count, ..RateSample::from_events(&events)? }, &events))
 }
 
@@ -553,7 +557,7 @@ mod tests {
         };
         let rows: Vec<_> = (1..=10).map(create_row).collect();
         let empty_rate = measure_rows(|row| Some(row.outcome == RowOutcome::Empty), &rows);
-        for rate in [empty_rate, measure_slot_set(&(4..=7).collect(), &rows)] {
+        for rate in [empty_rate, measure_slot_set(&(4..=7).collect(), &rows, |row| !row.is_marked())] {
             assert_eq!(rate.unwrap().sample.get_value(), 20.0);
         }
     }

@@ -109,6 +109,10 @@ fn list_arrival_columns(row: &SlotRow) -> [ArrivalColumns; 3] {
 }
 
 impl Results<'_> {
+    fn iter_measured_rows(&self) -> impl Iterator<Item = &SlotRow> + Clone {
+        self.rows.iter().filter(|row| !row.is_marked() && row.slot > self.summary.slots.warmup_slots)
+    }
+
     fn list_row_conditions(&self, row: &SlotRow) -> Vec<Condition> {
         let signer_counts = [row.timely_count, row.prevote_count, row.vote_count, row.down_validator_count];
         let received_counts = [row.block_received_count, row.payload_received_count, row.proof_received_count];
@@ -153,10 +157,10 @@ impl Results<'_> {
     }
 
     /// Returns whether `missing_arrivals` and `late_arrivals`, which count only running, honest validators, explain the
-    /// empty percentiles of all unmarked rows.
+    /// empty percentiles of all measured rows.
     fn fits_missing_arrivals(&self) -> bool {
         let (missing, late) = (self.summary.histograms.missing_arrivals, self.summary.histograms.late_arrivals);
-        let rows: Vec<_> = self.rows.iter().filter(|row| !row.is_marked()).map(list_arrival_columns).collect();
+        let rows: Vec<_> = self.iter_measured_rows().map(list_arrival_columns).collect();
         [
             missing.block_count + late.block_count,
             missing.payload_count + late.payload_count,
@@ -306,20 +310,28 @@ impl Results<'_> {
 
     fn list_summary_conditions(&self) -> Vec<Condition> {
         let (summary, slots) = (self.summary, &self.summary.slots);
-        let iter_rows = |outcome| self.rows.iter().filter(move |row| row.outcome == outcome);
+        let iter_rows = |outcome| self.iter_measured_rows().filter(move |row| row.outcome == outcome);
         let count_reasons = |outcome| count_values(iter_rows(outcome).map(|row| row.reason));
         let outcomes = [RowOutcome::Proven, RowOutcome::Noop, RowOutcome::Empty, RowOutcome::Unsaved];
         let outcome_counts = [slots.outcomes.proven, slots.outcomes.noop, slots.outcomes.empty, slots.outcomes.unsaved];
         let down_count = iter_rows(RowOutcome::Empty).filter(|row| row.proposer_down).count() as u64;
-        let save_times = self.rows.iter().filter(|row| row.block_id.is_some()).map(|row| row.time_to_save_max_ms);
+        let save_times =
+            self.iter_measured_rows().filter(|row| row.block_id.is_some()).map(|row| row.time_to_save_max_ms);
         let row_max_ms = save_times.clone().flatten().reduce(f64::max);
         let max_ms = summary.time_to_save_ms.and_then(|times| times.max);
         let is_max_unknown = max_ms.is_none() && summary.histograms.missing_save_count > 0;
         vec![
-            ("outcomes", outcome_counts == outcomes.map(|outcome| iter_rows(outcome).count() as u64)),
+            (
+                "outcomes",
+                outcome_counts
+                    == outcomes.map(|outcome| self.rows.iter().filter(|row| row.outcome == outcome).count() as u64),
+            ),
             ("noop_reasons", slots.noop_reasons == count_reasons(RowOutcome::Noop)),
             ("empty_reasons", slots.empty_reasons == count_reasons(RowOutcome::Empty)),
-            ("loss_causes", slots.loss_causes == count_values(self.rows.iter().filter_map(|row| row.loss_cause))),
+            (
+                "loss_causes",
+                slots.loss_causes == count_values(self.iter_measured_rows().filter_map(|row| row.loss_cause)),
+            ),
             ("lost_slots", slots.lost_slots.proposer_down == down_count),
             (
                 "time_to_save_ms",

@@ -41,3 +41,4 @@ mod time_scale;
 mod tracing;
 mod verdicts;
 mod vote_stalls;
+mod warmup;

@@ -177,8 +177,13 @@ impl Settings {
             }
             false => String::new(),
         };
+        let mut warmup_random = random.fork("warm-up");
+        let warmup = match warmup_random.draw_boolean(10) {
+            true => format!("warmup_slots = {}\n", warmup_random.draw_integer(1..=5)),
+            false => String::new(),
+        };
         let tables = format!(
-            r#"
+            r#"{warmup}
 [validators]
 count = {validator_count}
 {stake_key}

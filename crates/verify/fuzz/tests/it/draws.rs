@@ -13,6 +13,7 @@ fn seeds_cover_large_networks_stake_limits_fastest_validators_and_strategies() {
     assert!(count_cases(&|case| case["timing"].get("speedup").is_some() && case.to_string().contains("16MB")) >= 10);
     assert!(count_cases(&|case| case.get("network").is_some_and(|network| network.get("seed").is_some())) >= 100);
     assert!(count_cases(&|case| case["builders"].get("regions").is_some()) >= 100);
+    assert!(count_cases(&|case| case.contains_key("warmup_slots")) >= 50);
     let is_byzantine_set_changing = |case: &toml::Table| match &list_validator_sets(case, "equivocate")[..] {
         [first, .., last] => first.len() > 2 && last.len() > 2 && first.iter().all(|index| !last.contains(index)),
         _ => false,
