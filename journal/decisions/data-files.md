@@ -45,7 +45,7 @@ change of form altered a result silently. The first version refused four ordinar
 | `6600.5 ms` in a cell | Accepted |
 | One `São Paulo` with a combining accent, which became a second region | Names are compared after NFKC normalization |
 | A column of remarks beside a matrix | A column without any digit is ignored |
-| A matrix whose names are not in its first column | Still refused, with the expected layout |
+| A matrix whose names are not in its first column | Refused until 0.7.0 |
 
 An empty or invalid cell of a workload is refused, and its row is not skipped. A failed proof is the likeliest cause of such a cell, and
 skipping those rows would cut off the tail that the study is about.
@@ -80,3 +80,29 @@ A row is skipped if its label is `Total`, `Sum`, `Average`, `Median` or a simila
 That is so for a label such as `Max`, `p95` or `sp1 Total`, and for last rows that hold the sums or means of the rows above. The error names the row. Delete it, or change its label if it is data.
 
 Below labels of free text, a footer with an unknown label and other numbers cannot be told from data. Compare the printed row count with yours.
+
+## The order of the rows
+
+A file that was sorted by proving time gave 0.0% [0.0, 2.4] no-ops in 400 slots, although 16.9% of its rows missed the deadline, because the default took the first rows.
+
+| Default | Result |
+|---|---|
+| A warning if `slots` is below the row count | It leaves the wrong figure. |
+| `random`, which draws with replacement | Unbiased, but a run as long as the file misses 37% of its rows, and so perhaps its one slow proof. |
+| One shuffle, repeated | The runs of consecutive no-ops of one order would repeat in every pass. |
+| `shuffled`, anew for each pass | Chosen: 17.8% [12.8, 22.7]. Slots are negatively correlated, so intervals that assume independent slots are too wide, and never too narrow. |
+
+`Permutation` needs about 256 / n attempts for n rows. With 10 rows and 10 validators that made a run 45% slower, so short files trace one item through a Fisher-Yates shuffle.
+
+## Failed proofs and missing values
+
+A file could not say that a proof had failed, so users wrote 0, which is the fastest proof, or a large number, which builders foresee and decline to bid on. With `failed`, builders declare the median cost, and no proof comes.
+Their bids ignore the failure rate, as they ignore faults. A proving time of 0 is refused. So is a column's maximum if it has only nines, or is 32767 or 65535, and is more than twice every other value.
+Refusing every 9999 would refuse most large files of real times. A payload of 0 bytes and a value of 0 are real. A stored table is exempt, because its run has used it.
+
+## Matching a matrix by name
+
+The header was recognized only if the next row's first cell named one of its columns. A triangle in another order was refused, and a matrix with its names in the last column was silently read as two regions named `20` and `30`.
+The column of names is now the one that names the most other columns. A matrix with a diagonal and one misspelled name passed as a triangle of one more region; a triangle that lacks a row or a column must now have no diagonal.
+
+Five stake, workload and latency files were rewritten in 283 ways. 185 gave the clean file's digest, 95 were refused with their cause, and 3 had blanked a time, which then came from the opposite direction.

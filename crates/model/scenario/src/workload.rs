@@ -22,6 +22,8 @@ use std::sync::Arc;
 const DEFAULT_WIN_PERCENTS: [u64; 3] = [44, 42, 10];
 const DEFAULT_MIN_SIZE: Size = Size(50_000);
 
+const MAX_TRACED_ROW_COUNT: usize = 32;
+
 /// A bid is between these shares of the bid with an expected profit of zero.
 const MIN_BID_SHARE: f64 = 0.8;
 const MAX_BID_SHARE: f64 = 1.0;
@@ -51,12 +53,26 @@ impl SlotDistributions {
         let row_count = Some(self.rows.len()).filter(|&count| count > 0)?;
         let (pass_index, offset) = ((slot - 1).0 / row_count as u64, (slot - 1).0 as usize % row_count);
         self.rows.get(match self.row_order {
-            RowOrder::Shuffled => Permutation::new(seed, "workload-order", &[pass_index], row_count as u32)
-                .get_item(offset as u32) as usize,
+            RowOrder::Shuffled => {
+                shuffle_index(derive_random(seed, "workload-order", &[pass_index]), offset, row_count)
+            }
             RowOrder::Sequence => offset,
             RowOrder::Random => derive_index(seed, "workload-row", &[slot.0], row_count),
         })
     }
+}
+
+/// Returns the item at `index` of the uniformly random order of `0..count` that `key` selects.
+fn shuffle_index(key: u64, index: usize, count: usize) -> usize {
+    // A `Permutation` is slow for few items, so those follow the swaps of a Fisher-Yates shuffle.
+    if count > MAX_TRACED_ROW_COUNT {
+        return Permutation::new(key, "", &[], count as u32).get_item(index as u32) as usize;
+    }
+    (1..count).fold(index, |item, last| match derive_index(key, "", &[last as u64], last + 1) {
+        other if item == last => other,
+        other if item == other => last,
+        _ => item,
+    })
 }
 
 /// A sampler for every slot. A lookup takes logarithmic time in the number of overrides.

@@ -54,7 +54,10 @@ function isMeasuredRow({ statistics, columns }, index) {
 /** Returns the counts of the measured slots with each outcome, of those with an accepted late proof, and of all. */
 function countMeasuredSlots(run) {
   const { outcomes, marked_outcomes, marked_slots, warmup_outcomes = {}, late_proofs_accepted } = run.statistics;
-  const countSlots = ([outcome, count]) => [outcome, count - marked_outcomes[outcome] - (warmup_outcomes[outcome] ?? 0)];
+  const countSlots = ([outcome, count]) => [
+    outcome,
+    count - marked_outcomes[outcome] - (warmup_outcomes[outcome] ?? 0),
+  ];
   const isUnmeasuredLateProof = (reason, index) => reason === "late-proof-accepted" && !isMeasuredRow(run, index);
   return {
     outcomes: Object.fromEntries(Object.entries(outcomes).map(countSlots)),

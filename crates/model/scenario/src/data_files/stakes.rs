@@ -37,7 +37,7 @@ pub(super) fn read_stake_file(text: &str) -> DataResult<(Vec<StakeEntry>, String
             Some(number) => number.parse::<DecimalStake>(),
             None => Err(format.describe_invalid_cell(cell)),
         };
-        let remedy = "delete the row of a validator without stake";
+        let remedy = "delete the row, or write the stake";
         stake.map_err(|cause| DataError::new(row.line, format!("{STAKE_COLUMN}: {cause}; {remedy}")))
     };
     let stakes = rows.iter().map(read_stake).collect::<DataResult<Vec<_>>>()?;

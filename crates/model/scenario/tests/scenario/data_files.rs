@@ -78,6 +78,9 @@ fn default_order_takes_each_row_once_in_each_pass_from_format_version_7_on() {
     }
     assert_ne!(list_sizes(&["seed=2"]), sizes);
     assert_eq!(list_sizes(&["format_version=6"]), expected.repeat(2));
+    let blocks = list_blocks(&load_with_file("workload.file = 'data.csv'", BLOCKS, &[]).unwrap(), 300);
+    let orders = BTreeSet::from_iter(blocks.chunks(3));
+    assert!(orders.len() == 6 && orders.iter().all(|order| EXPECTED_BLOCKS.iter().all(|it| order.contains(it))));
 }
 
 #[test]
