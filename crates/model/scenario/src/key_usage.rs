@@ -45,6 +45,7 @@ const KEY_REQUIREMENTS: &[(&str, Option<Requirement>)] = &[
     ("format_version", ALWAYS),
     ("seed", ALWAYS),
     ("slots", ALWAYS),
+    ("warmup_slots", ALWAYS),
     ("extra_slots", ALWAYS),
     ("dropped_faults", require("`faults` instead, because it is only a note for the summary", |_, _| false)),
     ("validators.count", ALWAYS),
@@ -64,6 +65,7 @@ const KEY_REQUIREMENTS: &[(&str, Option<Requirement>)] = &[
         require("a `builders.count` above 1", |scenario, _| scenario.get_settings().builders.count > 1),
     ),
     ("builders.speeds", ALWAYS),
+    ("builders.regions", ALWAYS),
     (
         "builders.safety_margin",
         require("a `fit-deadline` builder in `builders.strategies`", |scenario, _| {
@@ -187,6 +189,7 @@ const KEY_REQUIREMENTS: &[(&str, Option<Requirement>)] = &[
             network.regions.is_none() || network.classes.is_none()
         }),
     ),
+    ("network.seed", ALWAYS),
     ("network.time_scale", ALWAYS),
     ("network.gossip", ALWAYS),
     ("network.transport", ALWAYS),
