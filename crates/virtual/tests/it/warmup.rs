@@ -7,8 +7,7 @@ use slotsim_virtual::{RunOptions, run_in_memory};
 
 #[test]
 fn figures_leave_out_the_warmup_and_the_rows_stay() {
-    let faults =
-        format_fault("slow-builder", "3-4,20", "factor = 12") + &format_fault("delay", "6", "amount = \"90ms\"");
+    let faults = format_fault("prover-outage", "3-4,20", "") + &format_fault("delay", "6", "amount = \"90ms\"");
     let scenario = create_scenario(1, 20, &format!("[transactions]\nrate = 20\n{faults}"));
     let [whole, run] = [None, Some(10)].map(|warmup_slots| {
         let settings = Settings { warmup_slots, ..scenario.get_settings().clone() };
