@@ -293,6 +293,8 @@ impl LocalCluster {
         if let Some(mismatch) = mismatch {
             return Err(GuideMismatch(format!("in slot {}, {mismatch}", config.get_slot_at(mismatch.arrival))).into());
         }
+        // A node that waits for a shard answers the switch, and so never times out.
+        self.context.regenerator.check_recipes()?;
         let read_activity = |id: NodeId| read_thread_activity(nodes[id.as_usize()].get_pid()?);
         // The cluster itself writes nothing that could show a stalled disk.
         let disk_write_count = now.as_nanos() as u64;
