@@ -156,8 +156,76 @@ fn assert_short_segments_agree(workspace: &Workspace, arguments: &str) {
 fn every_built_in_scenario_runs_in_short_segments() {
     let names = String::from_utf8(Workspace::new(1, "").execute("scenarios").stdout).unwrap();
     for name in names.lines().filter_map(|line| line.split_whitespace().next()) {
-        let options =
-            if name == "quickstart" { "" } else { "--slots 20 --set validators.count=10 --set builders.count=3" };
+        let options = if name == "quickstart" {
+            ""
+        } else {
+            "--slots 10 --set extra_slots=2 --set validators.count=10 --set builders.count=3"
+        };
         assert_short_segments_agree(&Workspace::new(1, ""), &format!("{name} {options}"));
     }
+}
+
+/// Boundaries fall inside a run of no-ops, a partition, an outage and a repair. The last faults reach before their segments.
+#[test]
+#[ignore = "needs much CPU time"]
+fn boundaries_inside_long_faults_hold() {
+    let faults = "faults = [
+        { kind = 'withhold-proof', slots = '5-11' },
+        { kind = 'partition', groups = [{ validators = '0-2' }], slots = '14-18' },
+        { kind = 'crash', validators = '0-1', builders = '1', slots = '22-26' },
+        { kind = 'crash', validators = '2', slots = '38', disk = 'empty' },
+        { kind = 'bandwidth', validators = '2', slots = '39-42', downlink = '100kbit/s' },
+        { kind = 'crash', validators = '3', slots = '49', disk = 'stale' },
+        { kind = 'crash', validators = '4', slots = '57', disk = 'corrupt' },
+    ]";
+    assert_short_segments_agree(&Workspace::new(68, faults), "small.toml");
+}
+
+#[test]
+#[ignore = "needs much CPU time"]
+fn every_kind_of_fault_runs_across_a_boundary() {
+    let faults = [
+        "'slow-builder'",
+        "'prover-killer'",
+        "'prover-outage'",
+        "'vanish'",
+        "'withhold-payload'",
+        "'withhold-proof'",
+        "'withhold-shards'",
+        "'split-view'",
+        "'invalid-proof'",
+        "'replay-proof'",
+        "'bad-encoding'",
+        "'omit-proof'",
+        "'withhold-snapshot', builders = '0'",
+        "'false-snapshot', builders = '0'",
+        "'equivocate', validators = '0'",
+        "'false-observation', validators = '0'",
+        "'false-sync', validators = '0'",
+        "'invalid-signature', validators = '0'",
+        "'late-proposer', validators = '0', amount = '20%'",
+        "'no-forward', validators = '0'",
+        "'choose-winner', builders = '0'",
+        "'withhold-block', validators = '0', builders = '0'",
+        "'secret-proof', validators = '0', builders = '0'",
+        "'withhold-certificate', validators = '0'",
+        "'replay-messages', validators = '0'",
+        "'fork', validators = '0'",
+        "'crash', validators = '1'",
+        "'pause', validators = '2'",
+        "'clock-offset', validators = '1', amount = '30ms'",
+        "'clock-drift', validators = '2', amount = '5ms'",
+        "'bandwidth', validators = '1', uplink = '1Mbit/s'",
+        "'disk-full', validators = '2'",
+        "'slow-disk', validators = '1', amount = '40ms'",
+        "'partition', groups = [{ validators = '0-2' }]",
+        "'delay', amount = '20ms'",
+        "'loss', amount = '5%'",
+    ];
+    let entries = (1..)
+        .zip(faults)
+        .map(|(index, fault)| format!("{{ kind = {fault}, slots = '{}-{}' }}", 8 * index - 3, 8 * index + 1));
+    let workspace =
+        Workspace::new(8 * faults.len() as u64 + 12, &format!("faults = [{}]", Vec::from_iter(entries).join(",")));
+    assert_short_segments_agree(&workspace, "small.toml");
 }

@@ -12,7 +12,7 @@ use slotsim_channel::{Client, ServiceKey};
 
 use crate::messages::{AttemptId, AttemptStatus, Request, ResultChunk};
 
-const CHUNK_BYTES: usize = 8 << 20;
+pub(crate) const CHUNK_BYTES: usize = 8 << 20;
 /// The pool verifies and stores a result before it answers.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);

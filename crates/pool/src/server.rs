@@ -205,3 +205,52 @@ impl<J: Job> Shared<J> {
 fn encode_response(response: Result<impl BorshSerialize>) -> Result<Vec<u8>> {
     Ok(borsh::to_vec(&response.map_err(|error| format!("{error:#}")))?)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::connection::{CHUNK_BYTES, Connection, Credentials};
+    use crate::{AttemptStatus, TaskOptions};
+
+    struct EchoJob;
+
+    impl Job for EchoJob {
+        type Task = u8;
+        type Output = Vec<u8>;
+
+        fn read_input(&self, name: &str) -> Result<Vec<u8>> {
+            anyhow::bail!("{name} is missing")
+        }
+
+        fn verify_result(&self, _: &u8, bytes: Vec<u8>) -> Result<Vec<u8>> {
+            Ok(bytes)
+        }
+    }
+
+    #[test]
+    fn result_of_any_length_arrives_whole_and_an_error_of_the_job_is_not_retried() {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let mut connection =
+            Connection::for_transfers(&Credentials { addresses: vec![listener.local_addr().unwrap()], key });
+        let timeout = Duration::from_secs(600);
+        let options = QueueOptions {
+            worker_timeout: timeout,
+            stall_timeout: timeout,
+            expected_worker_count: 1,
+            setup_size: 0,
+            first_attempt: AttemptId(0),
+        };
+        let pool = Pool::new(options, EchoJob);
+        pool.serve_workers(listener, key);
+        for length in [0, CHUNK_BYTES, 2 * CHUNK_BYTES + 1] {
+            pool.lock_queue().add_task(0, TaskOptions { priority: 0, size: 1, avoided_worker: None });
+            let poll = Poll { worker: WorkerId(0), name: String::new(), capacity: 1, attempts: Vec::new() };
+            let attempt = pool.shared.handle_poll(poll).unwrap().unwrap()[0].attempt;
+            let bytes = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
+            connection.write_result(attempt, &bytes, AttemptStatus::default).unwrap();
+            let event = pool.receive_events(Duration::ZERO).pop_back();
+            assert!(matches!(event, Some(PoolEvent::Result { output, .. }) if output == bytes), "{length} bytes");
+        }
+        assert!(format!("{:#}", connection.read_input("plan").unwrap_err()).contains("plan is missing"));
+    }
+}

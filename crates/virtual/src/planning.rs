@@ -24,6 +24,8 @@ const MAX_REPORT_INTERVAL_SLOTS: u64 = 128;
 const MIN_NODES_PER_WORKER: usize = 128;
 
 pub struct PlanningEngine {
+    /// Keeps a sequential run on one thread. Several would spin while they wait for one that has no core.
+    pub is_machine_shared: bool,
     setup: Setup,
 }
 
@@ -47,7 +49,7 @@ pub enum NextReport {
 impl PlanningEngine {
     /// Returns an engine with a symbolic backend. `scenario` is a result of [`Scenario::calibrate_bids`].
     pub fn new(scenario: &Scenario) -> Result<PlanningEngine> {
-        Ok(PlanningEngine { setup: Setup::new_modelled(scenario, true)? })
+        Ok(PlanningEngine { is_machine_shared: false, setup: Setup::new_modelled(scenario, true)? })
     }
 
     /// Returns an engine whose nodes use `config` and `backend`. With those of a live run, it has that run's states.
@@ -56,7 +58,7 @@ impl PlanningEngine {
         config: Arc<Config>,
         backend: Arc<dyn Backend>,
     ) -> Result<PlanningEngine> {
-        Ok(PlanningEngine { setup: Setup::from_backend(scenario, config, backend)? })
+        Ok(PlanningEngine { is_machine_shared: false, setup: Setup::from_backend(scenario, config, backend)? })
     }
 
     pub fn get_config(&self) -> &Arc<Config> {
@@ -103,6 +105,7 @@ impl PlanningEngine {
         desired_slots: &mut Peekable<impl Iterator<Item = Slot>>,
         on_report: &mut dyn FnMut(StateReport) -> NextReport,
     ) -> Result<()> {
+        let thread_count = if self.is_machine_shared { 1 } else { thread_count };
         let worker_count = thread_count.min(self.get_config().get_node_count() / MIN_NODES_PER_WORKER);
         let placement = Placement::new(&self.setup.model.topology, worker_count);
         let mut run = GuidingRun::new(&self.setup, &placement, nodes)?;

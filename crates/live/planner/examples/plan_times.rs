@@ -37,7 +37,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let scenario = Scenario::load(name, &overrides, &slotsim_core::voting::list_rule_names())?;
     let config = Arc::new(scenario.create_config(Digest::default()));
     let inputs = PlanInputs { scenario: &scenario, backend: RealBackend::from_seed(config.clone())?.into(), config };
-    let options = PlanOptions { thread_count: threads.parse()?, interrupt: &AtomicBool::new(false), start: None };
+    let options = PlanOptions {
+        thread_count: threads.parse()?,
+        is_machine_shared: false,
+        interrupt: &AtomicBool::new(false),
+        start: None,
+    };
     let desired_slots = (0..slot_count).step_by(segment_slots).skip(1).chain([slot_count]).map(Slot);
 
     let (mut boundary, mut pieces, mut states, mut times) = (None, Vec::new(), BTreeMap::new(), ThreadTimes::new());

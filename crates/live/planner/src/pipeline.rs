@@ -32,6 +32,8 @@ const QUEUE_LENGTH: usize = 2;
 pub struct PlanOptions<'a> {
     /// The threads of the virtual run. As many code the payloads, and use about a third of their time.
     pub thread_count: usize,
+    /// Whether live nodes keep the same cores busy.
+    pub is_machine_shared: bool,
     /// Once it is true, the plan ends within a slot.
     pub interrupt: &'a AtomicBool,
     /// `None` starts from genesis.
@@ -63,11 +65,13 @@ pub struct PlanStep {
 /// the plan pauses.
 pub fn plan(
     inputs: &PlanInputs,
-    PlanOptions { thread_count, interrupt, start }: PlanOptions,
+    PlanOptions { thread_count, is_machine_shared, interrupt, start }: PlanOptions,
     desired_slots: impl Iterator<Item = Slot> + Send,
     mut on_step: impl FnMut(PlanStep) -> ControlFlow<()>,
 ) -> Result<()> {
-    let (engine, evaluator) = (&PlanningEngine::new(inputs.scenario)?, &BulkEvaluator::new(inputs, thread_count)?);
+    let mut engine = PlanningEngine::new(inputs.scenario)?;
+    engine.is_machine_shared = is_machine_shared;
+    let (engine, evaluator) = (&engine, &BulkEvaluator::new(inputs, thread_count)?);
     let (mut tables, mut values) = (Tables::new(engine), Values::new(inputs, engine));
     let (mut cluster, mut state_source): (_, StateSource) = (None, Arc::new(|_| Ok(None)));
     if let Some(PlanStart { boundary, pieces, states }) = start {

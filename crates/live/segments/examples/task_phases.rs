@@ -44,7 +44,8 @@ fn measure_task(path: &str, start_slot: Slot, end_slot: Slot) -> Result<()> {
     let keys = iter_nodes(&config).zip(run.secrets.iter().map(|secrets| secrets.signing_keys.clone()));
     let backend = Arc::new(RealBackend::new(config.clone(), &run.genesis.public_keys, keys)?);
     let (mut boundary, mut pieces, mut states) = (None, Vec::new(), BTreeMap::new());
-    let options = PlanOptions { thread_count: 1, interrupt: &AtomicBool::new(false), start: None };
+    let options =
+        PlanOptions { thread_count: 1, is_machine_shared: false, interrupt: &AtomicBool::new(false), start: None };
     plan(&PlanInputs { scenario: &scenario, config, backend }, options, (start_slot.0..).map(Slot), |step| {
         pieces.push(step.chain);
         states.extend(step.states);

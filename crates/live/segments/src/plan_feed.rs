@@ -3,13 +3,11 @@
 use anyhow::Result;
 use slotsim_live::Notification;
 use slotsim_planner::SkippedSlot;
-use slotsim_scenario::Scenario;
 use slotsim_types::Slot;
 
-use crate::files::{SegmentFiles, get_boundary_name};
-use crate::planning::{PlanEvent, Planner};
+use crate::files::get_boundary_name;
+use crate::planning::{PlanContext, PlanEvent, Planner};
 use crate::run_state::RunState;
-use crate::task::RunSetup;
 
 /// The planner waits while the boundaries of the unchecked segments take this much, unless the workers need more.
 const MAX_PLANNED_BYTES: u64 = 2_000_000_000;
@@ -17,9 +15,7 @@ const MAX_PLANNED_BYTES: u64 = 2_000_000_000;
 const SPARE_BOUNDARY_COUNT: usize = 2;
 
 pub struct PlanFeed<'a> {
-    pub files: &'a SegmentFiles,
-    pub run: &'a RunSetup,
-    pub scenario: &'a Scenario,
+    context: PlanContext<'a>,
     /// Where the run is expected to end.
     end_slot: Slot,
     /// With the slots that it has been asked for and has not passed.
@@ -33,23 +29,8 @@ pub struct PlanFeed<'a> {
 }
 
 impl<'a> PlanFeed<'a> {
-    pub fn new(
-        files: &'a SegmentFiles,
-        run: &'a RunSetup,
-        scenario: &'a Scenario,
-        end_slot: Slot,
-        lacks_end_boundary: bool,
-    ) -> Self {
-        PlanFeed {
-            files,
-            run,
-            scenario,
-            end_slot,
-            planner: None,
-            lacks_end_boundary,
-            skip_reason: None,
-            boundary_bytes: 0,
-        }
+    pub fn new(context: PlanContext<'a>, end_slot: Slot, lacks_end_boundary: bool) -> Self {
+        PlanFeed { context, end_slot, planner: None, lacks_end_boundary, skip_reason: None, boundary_bytes: 0 }
     }
 
     /// Extends the segments toward `required_end_slot`, and returns whether they have changed. Those before `checked_slot` are
@@ -67,8 +48,7 @@ impl<'a> PlanFeed<'a> {
             slots.extend(std::iter::from_fn(|| later_slots.next_if(|&slot| slot < required_end_slot)));
             slots.extend(later_slots.take(1 + SPARE_BOUNDARY_COUNT));
             let start_slot = if self.lacks_end_boundary { Slot::GENESIS } else { list_end_slot };
-            self.planner =
-                Some((Planner::start(self.files, self.run, self.scenario, start_slot, slots.clone())?, slots));
+            self.planner = Some((Planner::start(self.context, start_slot, slots.clone())?, slots));
         }
         let mut is_changed = false;
         while !self.is_far_ahead(state, checked_slot)
@@ -80,7 +60,7 @@ impl<'a> PlanFeed<'a> {
                     let passed_slots = slots.drain(..slots.partition_point(|&it| it <= slot));
                     let skipped_count = passed_slots.filter(|&it| it != slot && it <= self.end_slot).count();
                     state.skipped_boundary_count += skipped_count as u64;
-                    self.boundary_bytes = self.files.get_file_bytes(&get_boundary_name(slot));
+                    self.boundary_bytes = self.context.files.get_file_bytes(&get_boundary_name(slot));
                     self.add_segment(state, slot);
                     self.lacks_end_boundary = false;
                     is_changed = true;

@@ -19,6 +19,15 @@ use crate::files::{ChainPrefix, SegmentFiles, StoredBoundary, create_state_sourc
 use crate::task::RunSetup;
 use crate::test_hooks::change_scenario;
 
+#[derive(Clone, Copy)]
+pub struct PlanContext<'a> {
+    pub files: &'a SegmentFiles,
+    pub run: &'a RunSetup,
+    pub scenario: &'a Scenario,
+    /// Whether the tasks run on this machine.
+    pub is_machine_shared: bool,
+}
+
 pub enum PlanEvent {
     /// The files from which a task starts at this slot are durable.
     Boundary(Slot),
@@ -40,9 +49,7 @@ pub struct Planner {
 impl Planner {
     /// Stores a boundary at or soon after each of `slots`. It continues from the stored boundary at `start_slot`, or from genesis.
     pub fn start(
-        files: &SegmentFiles,
-        run: &RunSetup,
-        scenario: &Scenario,
+        PlanContext { files, run, scenario, is_machine_shared }: PlanContext,
         start_slot: Slot,
         slots: Vec<Slot>,
     ) -> Result<Planner> {
@@ -62,7 +69,7 @@ impl Planner {
         let thread = thread::Builder::new().name("planner".into()).spawn(move || {
             let states = create_state_source(move |name| files.read_bytes(name));
             let start = start.as_ref().map(|start| PlanStart { boundary: &start.boundary, pieces: &pieces, states });
-            let options = PlanOptions { thread_count, interrupt: &thread_interrupt, start };
+            let options = PlanOptions { thread_count, is_machine_shared, interrupt: &thread_interrupt, start };
             let result =
                 plan(&PlanInputs { scenario: &scenario, config, backend }, options, slots.into_iter(), |step| {
                     writer.store_step(step).unwrap_or_else(|error| {

@@ -21,6 +21,7 @@ use crate::job::SegmentJob;
 use crate::launch::{Placement, WORKERS_DIRECTORY, WorkerProcesses, open_listener};
 use crate::merging::Merging;
 use crate::plan_feed::PlanFeed;
+use crate::planning::PlanContext;
 use crate::record_api::{RecordApi, STORE_DIRECTORY};
 use crate::run_state::RunState;
 use crate::schedule::Schedule;
@@ -74,7 +75,9 @@ impl Session<'_> {
         files.remove_directory(WORKERS_DIRECTORY)?;
         announce_workers(&files, &placement, &worker_file, &state, directory, notify)?;
         let processes = WorkerProcesses::start(placement, layout.clone(), &worker_file).map_err(StartError::from)?;
-        let mut workers = WorkerWatch::new(processes, plan.host_timeout);
+        let mut workers = WorkerWatch::new(processes, worker_file.credentials.addresses, plan.host_timeout);
+        let context =
+            PlanContext { files: &files, run: &run, scenario: &scenario, is_machine_shared: plan.hosts.is_empty() };
         let coordinator = Coordinator {
             directory,
             files: &files,
@@ -82,7 +85,7 @@ impl Session<'_> {
             state: &mut state,
             pool: &pool,
             workers: &mut workers,
-            plan: PlanFeed::new(&files, &run, &scenario, end_slot, !has_end_boundary),
+            plan: PlanFeed::new(context, end_slot, !has_end_boundary),
             tasks,
             merging: &mut merging,
             log: &mut log,

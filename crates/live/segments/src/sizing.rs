@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use slotsim_control::layout::iter_nodes;
 use slotsim_control::setup::create_unkeyed_config;
 use slotsim_live::ClockMode;
@@ -28,7 +28,10 @@ impl TaskNeeds {
         let rules = slotsim_core::voting::list_rule_names();
         let scenario = Scenario::parse(slotsim_results::SCENARIO_FILE, &scenario.to_toml(), &overrides, &rules)?;
         let nodes = Vec::from_iter(iter_nodes(&create_unkeyed_config(&scenario)));
-        Preflight::estimate(&scenario, &nodes, ClockMode::Fast, None, Slot::GENESIS, directory).map(TaskNeeds)
+        let mut preflight = Preflight::estimate(&scenario, &nodes, ClockMode::Fast, None, Slot::GENESIS, directory)?;
+        // They are options for a run of `slot_count` slots.
+        preflight.requirements.iter_mut().for_each(|requirement| requirement.fitting_options.clear());
+        Ok(TaskNeeds(preflight))
     }
 
     /// Returns how many tasks keep the cores busy, while the others start or are in a serial part of their slot.
@@ -44,7 +47,9 @@ impl TaskNeeds {
 
     /// Returns how many tasks this machine runs at once. Fails with each requirement that it does not meet for one.
     pub fn compute_capacity(&self) -> Result<usize> {
-        self.0.check_requirements(true)?;
+        self.0
+            .check_requirements(true)
+            .context("each machine must hold all nodes and the files of one segment, which --segment-slots shortens")?;
         let limits = [Limit::MemoryBytes, Limit::DiskBytes, Limit::Descriptors, Limit::Threads];
         Ok(self.count_useful_tasks().min(self.count_fitting_tasks(&limits)).max(1))
     }

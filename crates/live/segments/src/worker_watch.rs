@@ -1,5 +1,6 @@
 //! Notices when a run has no workers, and replaces the local one.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -14,6 +15,7 @@ use crate::launch::{Placement, WorkerProcesses};
 const MAX_EXIT_COUNT: u32 = 8;
 /// One line covers the workers that join or leave within this time.
 const REPORT_DELAY: Duration = Duration::from_secs(2);
+const CONNECTION_NOTICE_DELAY: Duration = Duration::from_secs(30);
 
 pub struct WorkerWatch {
     pub processes: WorkerProcesses,
@@ -26,11 +28,21 @@ pub struct WorkerWatch {
     worker_count: usize,
     /// When to print `worker_count`, which has changed.
     report_time: Option<Duration>,
+    /// Those of the pool, until a notice has named them.
+    unannounced_addresses: Option<Vec<SocketAddr>>,
 }
 
 impl WorkerWatch {
-    pub fn new(processes: WorkerProcesses, timeout: Duration) -> WorkerWatch {
-        WorkerWatch { processes, timeout, contact_time: None, error: None, worker_count: 0, report_time: None }
+    pub fn new(processes: WorkerProcesses, addresses: Vec<SocketAddr>, timeout: Duration) -> WorkerWatch {
+        WorkerWatch {
+            processes,
+            timeout,
+            contact_time: None,
+            error: None,
+            worker_count: 0,
+            report_time: None,
+            unannounced_addresses: Some(addresses),
+        }
     }
 
     fn is_local(&self) -> bool {
@@ -78,6 +90,12 @@ impl WorkerWatch {
                 "workers: {}, which run {task_count} tasks at once",
                 capacities.len()
             )));
+        }
+        if self.contact_time.is_none()
+            && now >= CONNECTION_NOTICE_DELAY
+            && let Some(addresses) = self.unannounced_addresses.take()
+        {
+            notify(Notification::Notice(format!("no worker has connected to {addresses:?} yet")));
         }
         let describe_error = |text: String| self.error.iter().fold(text, |text, error| format!("{text}: {error}"));
         // The local worker has not refused the run if a signal has ended it.

@@ -66,7 +66,7 @@ fn plan_stays_a_few_steps_ahead_of_its_consumer_and_ends_at_an_interrupt() {
     let scenario = create_scenario(4);
     let (inputs, interrupt, read_slot) = (create_inputs(&scenario, 1), AtomicBool::new(false), AtomicU64::new(0));
     let desired_slots = (1..).inspect(|&slot| read_slot.store(slot, Ordering::Relaxed)).map(Slot);
-    let options = PlanOptions { thread_count: 1, interrupt: &interrupt, start: None };
+    let options = PlanOptions { thread_count: 1, is_machine_shared: false, interrupt: &interrupt, start: None };
     let mut last_slot = 0;
     let result = plan(&inputs, options, desired_slots, |step| {
         last_slot = step.boundary.unwrap().get_slot().0;

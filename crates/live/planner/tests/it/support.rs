@@ -65,7 +65,7 @@ impl Plan {
             pieces: &earlier.pieces,
             states: earlier.create_state_source(),
         });
-        let options = PlanOptions { thread_count, interrupt: &AtomicBool::new(false), start };
+        let options = PlanOptions { thread_count, is_machine_shared: false, interrupt: &AtomicBool::new(false), start };
         plan(inputs, options, slots.iter().copied(), |step| {
             let is_last = step.boundary.as_ref().is_some_and(|boundary| Some(&boundary.get_slot()) >= slots.last());
             self.boundaries.extend(step.boundary.as_ref().map(copy_through_bytes));
