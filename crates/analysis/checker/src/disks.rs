@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
+use std::collections::BTreeMap;
 
 pub(crate) const CHAIN_READ_LIMIT: u32 = 256;
 /// Bounds the payloads that are audited together, and so the memory and the duration of one request to a host.
@@ -80,6 +81,14 @@ pub trait Audit {
     /// Returns the nodes whose disks a read did not reach since the previous call, or `None` if that is unknown.
     fn take_unread_nodes(&mut self) -> Option<Bitmap> {
         None
+    }
+
+    /// Has the nodes write their latest shards again, if the engine can replay them. The next reads follow that replay.
+    fn repeat_writes(&mut self) {}
+
+    /// Returns, by the payload's slot, the holders since the previous call that have their shard only in the model, and in no file.
+    fn take_fileless_holders(&mut self) -> BTreeMap<Slot, Bitmap> {
+        BTreeMap::new()
     }
 
     /// Lets the chain and shard reads see what the disk faults from `time` on have destroyed, as far as the disks still keep

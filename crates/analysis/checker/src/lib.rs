@@ -29,9 +29,10 @@ mod violation;
 
 pub use audits::{
     custody::{CustodyAuditor, find_early_repairs, list_decidable_losses},
-    ledger::{DiskLedger, Question, QuestionKind},
+    ledger::DiskLedger,
     observer::{AuditStart, DiskObserver, order_chain_sources},
     payloads::{AuditCheckpoint, Auditor, read_certified_blocks},
+    question::{Question, QuestionKind},
     reads::{ChainRead, DiskReads, PayloadRead, ShardRead, SnapshotRead},
     stores::check_stores,
 };

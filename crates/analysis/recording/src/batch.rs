@@ -44,6 +44,17 @@ impl SlotBatch {
         })
     }
 
+    /// Returns the nodes that performed an action which satisfies `is_selected`.
+    pub fn list_reporters(&self, is_selected: impl Fn(&Action) -> bool) -> Bitmap {
+        let mut nodes = Bitmap::default();
+        for history in &self.histories {
+            if history.action_indices.iter().any(|&index| is_selected(&self.actions[index as usize])) {
+                nodes.union_with(&history.nodes);
+            }
+        }
+        nodes
+    }
+
     /// Returns whether a disk has lost data, or a validator has found shards lost.
     pub fn has_disk_loss(&self) -> bool {
         self.actions.iter().any(|action| matches!(action, Action::DiskLost | Action::ShardLost { .. }))

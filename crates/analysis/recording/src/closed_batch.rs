@@ -2,7 +2,7 @@
 
 use crate::{
     arrivals::{ArrivalGroup, ArrivalKey, Arrivals, RawArrivals, TrueTimes},
-    batch::{CounterKind, FailureReport, SampleKind, SlotBatch},
+    batch::{Action, CounterKind, FailureReport, SampleKind, SlotBatch},
     entry::SlowRetrieval,
     histogram::Histogram,
     shard_log::ShardLog,
@@ -123,6 +123,19 @@ impl ClosedBatch {
             arrivals.retain(|arrival| arrival.is_for_view || key.slot >= get_restart_slot(arrival.validator));
             self.arrivals.groups.insert(*key, ArrivalGroup::new(arrivals, history.get_receivers(key)));
         }
+    }
+
+    /// Returns whether something outside the model has changed the nodes or their disks, so that their logs may be incomplete.
+    pub fn has_unplanned_change(&self) -> bool {
+        let is_unplanned = |action: &Action| {
+            matches!(action, Action::Unobserved | Action::DiskUnreadable | Action::DiskReplaced)
+                || matches!(action, Action::FutureDiskLoss { .. })
+        };
+        let list_shard_losers = || self.batch.list_reporters(|action| matches!(action, Action::ShardLost { .. }));
+        self.details.failures.iter().any(|report| report.kind.is_disturbing())
+            || self.batch.actions.iter().any(is_unplanned)
+            || (self.batch.has_disk_loss()
+                && !list_shard_losers().subtract(&self.batch.list_reporters(|it| *it == Action::DiskLost)).is_empty())
     }
 
     /// Writes what the inputs of the run decide, in an encoding that does not depend on how the nodes' events interleave.

@@ -6,6 +6,7 @@ use crate::{
     batch::{BatchFailures, FastClocks, OffsetChanges, SlotBatch, SlotConditions},
     economics::{BlockEconomics, SlotEconomics},
     input::FailureKind,
+    shard_log::ShardLog,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
@@ -40,7 +41,7 @@ pub enum Entry {
     Arrivals(Arrivals),
     /// It precedes each batch that has a failure, and each in which an outage may continue.
     Failures(BatchFailures),
-    /// It precedes each batch of an engine whose disks are ahead of the checker.
+    /// It precedes each batch of a live run on the wall clock, or after a disturbance.
     ShardWrites(ShardWrites),
     /// It precedes the batch in which these blocks were proposed.
     AttackTargets(Vec<(BlockRef, AttackTarget)>),
@@ -112,6 +113,8 @@ pub enum Entry {
     },
     /// The number of payloads in the `Holdings` whose files the final audit has not read again.
     UnreadHoldings(u64),
+    /// It precedes each batch of a live run that is audited on a ledger. Only `resume` reads it.
+    ShardLog(ShardLog),
 }
 
 /// A successful retrieval of the payload of `slot` that took so long that `node` cannot have had the payload.

@@ -136,16 +136,19 @@ impl ScheduleReader {
         faults
     }
 
-    /// Returns the slots after the described batches, up to `last_slot`, in which a node restarts with a damaged disk.
-    pub fn list_disk_damage_slots(&self, last_slot: Slot) -> BTreeSet<Slot> {
-        let schedule = self.faults.load().clone();
+    /// Returns the slots after the described batches, up to `last_slot`, in which nodes restart with damaged disks, each with those nodes.
+    pub fn list_disk_damage_slots(&self, last_slot: Slot) -> BTreeMap<Slot, Bitmap> {
+        let (schedule, mut slots) = (self.faults.load().clone(), BTreeMap::<Slot, Bitmap>::new());
         if !schedule.has_fault(FaultKind::Crash) {
-            return BTreeSet::new();
+            return slots;
         }
         let mut cursor = self.node_actions.clone();
         cursor.replace_schedule(schedule);
         let actions = cursor.take_actions(self.config.get_slot_start(last_slot + 1) - 1);
-        actions.filter(|timed| timed.action.is_disk_damage()).map(|timed| self.config.get_slot_at(timed.time)).collect()
+        for timed in actions.filter(|timed| timed.action.is_disk_damage()) {
+            slots.entry(self.config.get_slot_at(timed.time)).or_default().insert(timed.node);
+        }
+        slots
     }
 
     /// Advances past a `batch` that an earlier process has described. It appends to `offset_changes`.

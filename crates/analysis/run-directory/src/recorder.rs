@@ -51,8 +51,10 @@ pub struct Recorder {
     analysis: Analysis,
     pending_arrivals: PendingArrivals,
     auditor: Auditor,
-    /// Whether [`Recorder::advance`] uses `observer` and `ledger` instead of `auditor`.
-    has_ledger: bool,
+    /// See [`Recorder::enable_ledger`].
+    is_ledger_enabled: bool,
+    /// The recording has an [`Entry::ShardWrites`], so `auditor` reads the disks directly from then on.
+    has_late_audits: bool,
     observer: DiskObserver,
     /// `None` while [`Recorder::edit_ledger`] lends it.
     ledger: Option<DiskLedger>,
@@ -102,7 +104,8 @@ impl Recorder {
             observer: DiskObserver::new(config, backend, faults, Slot::GENESIS, None),
             ledger: Some(DiskLedger::new(&analysis.checker)),
             first_question: None,
-            has_ledger: false,
+            is_ledger_enabled: false,
+            has_late_audits: false,
             pending: EventCollector::new(options.config.clone(), None, Slot::GENESIS),
             analysis,
             pending_arrivals: PendingArrivals::default(),
@@ -173,9 +176,13 @@ impl Recorder {
         self.is_wall_clock = true;
     }
 
-    /// Makes the audits follow the nodes' logs of their shards, which the machine model writes. Call it before the first slot.
+    /// Makes the audits follow the nodes' logs of their shards, which the machine model writes, until the run is disturbed.
     pub fn enable_ledger(&mut self) {
-        self.has_ledger = true;
+        self.is_ledger_enabled = true;
+    }
+
+    fn uses_ledger(&self) -> bool {
+        self.is_ledger_enabled && !self.has_late_audits
     }
 
     pub fn get_options(&self) -> &RecorderOptions {
@@ -211,7 +218,7 @@ impl Recorder {
 
     /// Returns the first unchecked slot, up to `last_slot`, in which a fault damages a disk.
     pub fn find_disk_damage_slot(&self, last_slot: Slot) -> Option<Slot> {
-        self.schedule.list_disk_damage_slots(last_slot).pop_first()
+        self.schedule.list_disk_damage_slots(last_slot).into_keys().next()
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -296,7 +303,9 @@ impl Recorder {
             while self.pending.has_inputs() {
                 self.check_next_batch(audit)?;
             }
-            if self.may_lack_audits {
+            if self.uses_ledger() {
+                self.resume_observer(audit)?;
+            } else if self.may_lack_audits {
                 self.audit_disks(&mut Disks::Direct(audit))?;
                 self.audit_retrievals(audit)?;
             }
@@ -336,6 +345,7 @@ impl Recorder {
 
     /// Every state that an entry defines changes here, so that a `resume` restores it.
     fn apply_entry(&mut self, entry: &Entry) {
+        self.has_late_audits |= matches!(entry, Entry::ShardWrites(_));
         self.apply_replay_entry(entry);
         self.apply_retrieval_entry(entry);
         self.analysis.apply_entry(entry);

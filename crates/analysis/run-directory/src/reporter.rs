@@ -84,10 +84,15 @@ impl Reporter {
     }
 
     /// Returns the open slots below `end_slot` at whose start the stores must be read: each in which a fault damages a disk, and each
-    /// before which the run can end.
+    /// before which the run can end. The repair of such a disk includes its shard of a snapshot, which only reads show, so under a
+    /// retention limit the slots up to the second next snapshot follow.
     pub fn list_read_slots(&self, end_slot: Slot) -> Vec<Slot> {
-        let damage_slots = self.schedule.list_disk_damage_slots(end_slot - 1);
-        let is_read_slot = |slot: &Slot| damage_slots.contains(slot) || *slot > self.options.scenario.get_final_slot();
+        let RecorderOptions { scenario, config, faults, .. } = &self.options;
+        let damage_slots = ScheduleReader::new(scenario, config, faults).list_disk_damage_slots(end_slot - 1);
+        let repair_slot_count = config.custody_retention_slots.map_or(0, |_| 2 * config.get_snapshot_interval());
+        let is_read_slot = |&slot: &Slot| {
+            damage_slots.range(slot - repair_slot_count..=slot).next().is_some() || slot > scenario.get_final_slot()
+        };
         let first_slot = self.pending.get_first_open_slot().max(self.first_slot + 1);
         (first_slot.0..end_slot.0).map(Slot).filter(is_read_slot).collect()
     }
@@ -143,6 +148,7 @@ impl Reporter {
         later_batches.iter().for_each(|batch| self.observer.add_writers(&batch.details.shards.writers));
         self.close_window(audit, true)?;
         let (windows, measurements) = (self.windows, self.measurements);
-        Ok((Report { slots, windows, later_batches, measurements }, self.observer.get_audit_start()))
+        let (tip, state) = self.observer.get_tip();
+        Ok((Report { slots, windows, later_batches, measurements }, state.map(|state| (tip, state))))
     }
 }

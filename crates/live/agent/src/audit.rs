@@ -2,7 +2,7 @@
 
 mod node_failure;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -54,6 +54,8 @@ pub enum ShardSearch {
 pub struct ShardHolders {
     /// After the first audit of the payload, it includes those that hold their shard only in the model.
     pub holders: Bitmap,
+    /// Those of `holders` that have no file.
+    pub fileless: Bitmap,
     /// Before that audit: those that hold their shard in the model, and whose files have lost it.
     pub lost: Bitmap,
 }
@@ -86,7 +88,7 @@ pub trait Stores: Send + Sync {
         _audited_slot: Slot,
     ) -> Vec<ShardHolders> {
         let lists = self.list_holders(validators, payloads, search).into_iter();
-        lists.map(|holders| ShardHolders { holders, lost: Bitmap::default() }).collect()
+        lists.map(|holders| ShardHolders { holders, ..ShardHolders::default() }).collect()
     }
 
     fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap {
@@ -107,6 +109,14 @@ pub trait Stores: Send + Sync {
     /// Returns the nodes of the hosts that a request did not reach since the previous call.
     fn take_unread_nodes(&self) -> Bitmap {
         Bitmap::default()
+    }
+
+    /// See [`Audit::repeat_writes`].
+    fn repeat_writes(&self) {}
+
+    /// See [`Audit::take_fileless_holders`].
+    fn take_fileless_holders(&self) -> BTreeMap<Slot, Bitmap> {
+        BTreeMap::new()
     }
 
     /// See [`Audit::list_damaged_nodes`].
@@ -324,7 +334,7 @@ impl Stores for LocalStores {
             let LackingShards { regenerable, unaudited } =
                 self.query_regenerator(&host_nodes, query).unwrap_or_default();
             holders.union_with(&regenerable);
-            ShardHolders { holders, lost: unaudited }
+            ShardHolders { holders, fileless: regenerable, lost: unaudited }
         };
         payloads.iter().enumerate().map(collect_holders).collect()
     }
@@ -452,6 +462,14 @@ impl Audit for StoreAudit {
 
     fn set_audited_time(&mut self, time: Option<ProtocolTime>) {
         self.audited_time = time;
+    }
+
+    fn repeat_writes(&mut self) {
+        self.stores.repeat_writes();
+    }
+
+    fn take_fileless_holders(&mut self) -> BTreeMap<Slot, Bitmap> {
+        self.stores.take_fileless_holders()
     }
 
     fn list_damaged_nodes(&mut self) -> Vec<(u32, Bitmap)> {

@@ -43,6 +43,14 @@ pub fn create_recorder_options(
     Ok(RecorderOptions { faults, ..RecorderOptions::new(scenario, genesis.config.clone(), create_backend(genesis)?) })
 }
 
+/// On the protocol clock the machine model logs every change of a validator's shards, which a ledger can follow.
+pub fn apply_clock_rules(recorder: &mut Recorder, clock: ClockMode) {
+    match clock {
+        ClockMode::Wall => recorder.enable_wall_clock_rules(),
+        _ => recorder.enable_ledger(),
+    }
+}
+
 pub struct StreamingCheck {
     config: Arc<Config>,
     backend: Arc<dyn Backend>,
@@ -110,6 +118,7 @@ impl StreamingCheck {
             && fetch_checkpoint(&self.directory, &self.options, cluster, replay)?
         {
             self.recorder = resume_recorder(&self.directory, self.options.clone())?;
+            apply_clock_rules(&mut self.recorder, plan.clock);
         }
         self.checkpoints.start_writer(&self.directory, &self.recorder, cluster.cloned())
     }
@@ -134,9 +143,7 @@ impl StreamingCheck {
         if is_abandoned || self.gate.get_open_generation() != Some(generation) {
             return Ok(false);
         }
-        if self.events.plan.get_copy().clock == ClockMode::Wall {
-            recorder.enable_wall_clock_rules();
-        }
+        apply_clock_rules(&mut recorder, self.events.plan.get_copy().clock);
         self.recorder = recorder;
         if self.recorder.get_first_unmeasured_slot().is_some() {
             self.recorder.abandon_measurements()?;

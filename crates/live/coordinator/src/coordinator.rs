@@ -27,7 +27,7 @@ use slotsim_supervisor::HostIndex;
 use slotsim_types::{AtomicProtocolTime, ProtocolTime, SECOND};
 
 use crate::check_loop::CheckLoop;
-use crate::checking::StreamingCheck;
+use crate::checking::{StreamingCheck, apply_clock_rules};
 use crate::disk_timeouts::{CHECKER_STOP_TIMEOUT, start_exit_timer};
 use crate::figures::create_engine_report;
 use crate::hosts::Hosts;
@@ -120,9 +120,8 @@ impl OpenRun<'_> {
         plan.build_id = Some(slotsim_results::get_build_id()?);
         (plan.checked_time, plan.origin) = (recorder.get_watermark().max(ProtocolTime::ZERO), Some(plan.get_origin()));
         plan.saved_slot = recorder.get_progress().saved_slot;
-        if plan.clock == ClockMode::Wall {
-            recorder.enable_wall_clock_rules();
-        } else {
+        apply_clock_rules(&mut recorder, plan.clock);
+        if plan.clock != ClockMode::Wall {
             slotsim_files::enable_full_disk_wait();
             let table = Arc::new(ClockTable::create().context("cannot create the clock")?);
             plan.clock_table_path = cluster.is_none().then(|| table.get_path());

@@ -33,6 +33,8 @@ pub struct CustodyAuditor {
     erased_shards: BTreeMap<Slot, Bitmap>,
     /// [`ShardWrites::writers`](slotsim_recording::ShardWrites::writers) of the next batch, once it is recorded.
     shard_writers: Option<BTreeMap<PayloadId, Bitmap>>,
+    /// Whether the `Entry::ShardLog` of the next batch is recorded.
+    has_next_shard_log: bool,
     /// [`BatchDetails::complete_validators`] of the latest batch, if the disks are ahead of the checker.
     pub complete_validators: BTreeMap<Slot, Bitmap>,
     /// The highest slot that was saved by the end of the latest batch.
@@ -63,6 +65,7 @@ impl CustodyAuditor {
                 self.holder_stakes.push(checker.run.config.sum_stake(&audit.holders));
             }
             Entry::ShardWrites(writes) => self.shard_writers = Some(writes.writers.clone()),
+            Entry::ShardLog(_) => self.has_next_shard_log = true,
             Entry::Repairs(repairs) => self.add_repairs(checker, repairs.clone()),
             Entry::Batch(_) => self.apply_losses(checker),
             _ => {}
@@ -73,7 +76,7 @@ impl CustodyAuditor {
     /// validators stay behind until the next audit.
     pub fn skip_audit(&mut self, audit: &CustodyAudit) {
         // That of `find_early_repairs` follows the writes of its batch, and has read no disk.
-        if self.shard_writers.is_none() {
+        if self.shard_writers.is_none() && !self.has_next_shard_log {
             let is_unrepaired = |node: &NodeId| audit.unrepaired.contains(*node);
             self.cursors
                 .values_mut()
@@ -103,6 +106,7 @@ impl CustodyAuditor {
     /// Takes the losses of the latest batch of `checker`.
     fn apply_losses(&mut self, checker: &Checker) {
         let (timeline, config) = (&checker.run.timeline, &checker.run.config);
+        self.has_next_shard_log = false;
         let saved_slot = std::mem::replace(&mut self.saved_slot, checker.run.chain.saved_slot);
         self.repairs.retain(|&slot, _| slot + MAX_RETRIEVAL_SLOTS >= timeline.current_slot);
         let disks = timeline.list_disk_losses();

@@ -3,82 +3,24 @@
 //! The holders of a payload are the validators that have logged a write of their shard, and have not lost it since. Each write must
 //! be confirmed by a read of a [`crate::DiskObserver`]. The answers therefore do not depend on when the disks were read.
 
+mod entries;
+
 use crate::{
-    audits::reads::{ChainRead, DiskReads, PayloadRead, SnapshotRead},
-    availability::describe_missing_shards,
+    audits::{
+        question::{Question, QuestionKind},
+        reads::{ChainRead, DiskReads, PayloadRead, SnapshotRead},
+    },
     checker::Checker,
     disks::Audit,
     verdict::PromiseStatus,
 };
-use slotsim_recording::{Action, Entry, PayloadAudit, RestartedCustody, ShardLog, SlotBatch, StateAudit};
+use slotsim_recording::{Action, RestartedCustody, ShardLog, SlotBatch};
 use slotsim_state::{ChunkedVec, Saveable};
-use slotsim_types::{Bitmap, BlockRef, ChainSegment, Config, Digest, Fragment, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, Block, ChainSegment, Config, Digest, Fragment, NodeId, PayloadId, Slot};
 use std::{
     collections::{BTreeMap, VecDeque},
-    fmt,
+    sync::Arc,
 };
-
-/// Something that the checker needs to know about `slot`, and that the reads do not show.
-#[derive(Clone, Debug, PartialEq, Saveable)]
-pub struct Question {
-    pub slot: Slot,
-    pub kind: QuestionKind,
-}
-
-#[derive(Clone, Debug, PartialEq, Saveable)]
-pub enum QuestionKind {
-    MissingSlot,
-    MissingBlock,
-    /// The slot has inputs in two reports, and the second has reduced its own without the others.
-    SplitSlot,
-    UnauditedPayload,
-    OtherPreState,
-    /// No read covers the shards that these validators wrote.
-    UnreadShards(Bitmap),
-    /// A read did not find them. This one is a violation, unless a repetition answers it.
-    MissingShards(Bitmap),
-    UnreadBeforeLoss,
-    /// These validators have lost data, and have not reported which shards they kept.
-    UnknownLoss(Bitmap),
-    UnreadSnapshots,
-    UnauditedFinalState,
-}
-
-impl fmt::Display for QuestionKind {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(&match self {
-            QuestionKind::MissingSlot => "the next report lacks the slot".into(),
-            QuestionKind::MissingBlock => "the next report lacks a committed block after the slot".into(),
-            QuestionKind::SplitSlot => "a report has reduced the slot without the inputs of the previous one".into(),
-            QuestionKind::UnauditedPayload => "the payload was not audited".into(),
-            QuestionKind::OtherPreState => "the payload was executed on another state than the chain's".into(),
-            QuestionKind::UnreadShards(nodes) => {
-                format!("the shards that {} validators wrote were not read", nodes.len())
-            }
-            QuestionKind::MissingShards(nodes) => describe_missing_shards(nodes),
-            QuestionKind::UnreadBeforeLoss => "the stores were not read before a disk loss".into(),
-            QuestionKind::UnknownLoss(nodes) => format!("{} validators have lost unknown shards", nodes.len()),
-            QuestionKind::UnreadSnapshots => "the snapshots were not read".into(),
-            QuestionKind::UnauditedFinalState => "the final state was not audited".into(),
-        })
-    }
-}
-
-impl fmt::Display for Question {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "slot {}: {}", self.slot, self.kind)
-    }
-}
-
-impl Question {
-    /// Returns the entry that records the question as unanswered.
-    pub fn to_entry(&self) -> Entry {
-        match &self.kind {
-            QuestionKind::MissingShards(nodes) => Entry::MissingShards { slot: self.slot, validators: nodes.clone() },
-            kind => Entry::MissingAudit { slot: self.slot, message: kind.to_string() },
-        }
-    }
-}
 
 /// A proven payload that the checker has taken the audit of.
 #[derive(Saveable)]
@@ -103,7 +45,7 @@ pub struct DiskLedger {
     /// The validators that have lost data and have not restarted since.
     damaged: Bitmap,
     /// The highest observed block.
-    tip: BlockRef,
+    tip: Arc<Block>,
     /// The slot of the highest block that the checker has taken.
     verified_tip_slot: Slot,
     /// The observed blocks and first audits that the checker has yet to take.
@@ -112,6 +54,8 @@ pub struct DiskLedger {
     /// The result of the latest execution that the checker has taken.
     post_state: Option<Digest>,
     window: Window,
+    /// During a `resume`, that of the next batch.
+    next_shards: ShardLog,
     /// The caller takes them.
     pub questions: Vec<Question>,
 }
@@ -123,6 +67,24 @@ struct Window {
     shards: BTreeMap<PayloadId, (Bitmap, Bitmap)>,
     snapshots: Option<Vec<SnapshotRead>>,
     released_slot: Slot,
+    is_at_watermark: bool,
+    unread: Bitmap,
+}
+
+impl Window {
+    fn new(first_slot: Slot, reads: &DiskReads, validators: &Bitmap) -> Window {
+        let writes = reads.writes.iter().map(|read| (read.payload, (read.writers.clone(), read.holders.clone())));
+        let payloads =
+            reads.payloads.iter().map(|read| (read.payload, (validators.clone(), read.audit.holders.clone())));
+        Window {
+            first_slot,
+            shards: writes.chain(payloads).collect(),
+            snapshots: reads.snapshots.clone(),
+            released_slot: reads.released_slot,
+            is_at_watermark: reads.is_at_watermark,
+            unread: reads.unread.clone(),
+        }
+    }
 }
 
 impl DiskLedger {
@@ -135,12 +97,13 @@ impl DiskLedger {
             unconfirmed: BTreeMap::new(),
             found_early: BTreeMap::new(),
             damaged: Bitmap::default(),
-            tip: checker.run.chain.tip.get_ref(),
+            tip: checker.run.chain.tip.clone(),
             verified_tip_slot: Slot::GENESIS,
             chains: VecDeque::new(),
             first_audits: BTreeMap::new(),
             post_state: None,
             window: Window::default(),
+            next_shards: ShardLog::default(),
             questions: Vec::new(),
         }
     }
@@ -148,6 +111,21 @@ impl DiskLedger {
     /// Every proven payload up to this slot has been audited.
     pub fn get_audited_slot(&self) -> Slot {
         Slot(self.custody.len() as u64) - 1
+    }
+
+    /// Returns the validators that hold a shard of each payload that is not audited yet.
+    pub fn get_new_holders(&self) -> &BTreeMap<PayloadId, Bitmap> {
+        &self.new_holders
+    }
+
+    /// Returns the writes that the next reads must cover.
+    pub fn get_unconfirmed_writers(&self) -> &BTreeMap<PayloadId, Bitmap> {
+        &self.unconfirmed
+    }
+
+    /// Takes the result of a later read of all disks for the audited payload of `slot`.
+    pub fn restrict_holders(&mut self, slot: Slot, holders: &Bitmap) {
+        self.add_lacking(slot, &self.validators.subtract(holders));
     }
 
     pub fn add_question(&mut self, slot: Slot, kind: QuestionKind) {
@@ -158,8 +136,8 @@ impl DiskLedger {
     ///
     /// Returns false if they lack a block. The checker must then not see the window, because it would blame the nodes.
     pub fn begin_window(&mut self, first_slot: Slot, reads: DiskReads) -> bool {
-        let DiskReads { first_tip, last_tip, chains, payloads, writes, snapshots, released_slot, is_at_watermark } =
-            reads;
+        let window = Window::new(first_slot, &reads, &self.validators);
+        let DiskReads { first_tip, last_tip, chains, payloads, .. } = reads;
         let tip = chains.iter().fold(first_tip, |tip, read| read.find_new_tip(tip).unwrap_or(tip));
         if first_tip.slot > self.tip.slot || tip != last_tip {
             self.add_question(self.tip.slot.min(tip.slot), QuestionKind::MissingBlock);
@@ -167,23 +145,22 @@ impl DiskLedger {
         }
         let known_slot = self.tip.slot;
         for mut read in chains {
-            read.blocks.retain(|block| block.slot > known_slot);
+            if let Some(block) = read.blocks.last().filter(|it| it.get_ref() == last_tip && it.slot > known_slot) {
+                self.tip = block.clone();
+            }
+            read.blocks.retain(|block| block.slot > known_slot.max(self.verified_tip_slot));
             self.chains.extend((!read.blocks.is_empty()).then_some(read));
         }
-        self.tip = if last_tip.slot > known_slot { last_tip } else { self.tip };
-        let shards = writes.into_iter().map(|read| (read.payload, (read.writers, read.holders)));
-        self.window = Window { first_slot, shards: shards.collect(), snapshots, released_slot };
-        for mut read in payloads {
-            let holders = std::mem::take(&mut read.audit.holders);
-            if read.payload.slot >= known_slot {
+        for read in payloads {
+            if read.payload.slot >= known_slot.max(self.get_audited_slot() + 1) {
                 // A busy validator logs a write only when its core reaches it.
-                if is_at_watermark {
-                    self.new_holders.entry(read.payload).or_default().union_with(&holders);
+                if window.is_at_watermark {
+                    self.new_holders.entry(read.payload).or_default().union_with(&read.audit.holders);
                 }
-                self.first_audits.insert(read.payload.slot, read.clone());
+                self.first_audits.insert(read.payload.slot, read);
             }
-            self.window.shards.insert(read.payload, (self.validators.clone(), holders));
         }
+        self.window = window;
         true
     }
 
@@ -199,18 +176,10 @@ impl DiskLedger {
         }
         self.add_writers(checker, &shards.writers);
         if batch.has_disk_loss() {
-            let mut losers = Bitmap::default();
-            for (action, nodes) in batch.actions.iter().zip(batch.group_reporters()) {
-                match action {
-                    Action::DiskLost => self.damaged.union_with(&nodes.intersect(&self.validators)),
-                    Action::ShardLost { .. } => losers.union_with(&nodes),
-                    _ => {}
-                }
-            }
-            if batch.slot != self.window.first_slot {
-                self.add_question(batch.slot, QuestionKind::UnreadBeforeLoss);
-            }
-            let unexplained = losers.subtract(&self.damaged);
+            let damaged = batch.list_reporters(|action| *action == Action::DiskLost);
+            self.damaged.union_with(&damaged.intersect(&self.validators));
+            let unexplained =
+                batch.list_reporters(|action| matches!(action, Action::ShardLost { .. })).subtract(&self.damaged);
             if !unexplained.is_empty() {
                 self.add_question(batch.slot, QuestionKind::UnknownLoss(unexplained));
             }
@@ -284,20 +253,43 @@ impl DiskLedger {
     }
 
     /// Returns the validators with a new shard of `payload` or a damaged disk, whose disks the window has read without finding it.
-    fn list_refuted_holders(&self, payload: PayloadId) -> Bitmap {
-        let Some((read, found)) = self.window.shards.get(&payload) else { return Bitmap::default() };
+    fn list_refuted_holders(&self, window: &Window, payload: PayloadId) -> Bitmap {
+        let Window { shards, released_slot, is_at_watermark, unread, .. } = window;
+        // A disk that is ahead may have deleted a released shard since.
+        let Some((read, found)) = shards.get(&payload).filter(|_| *is_at_watermark || payload.slot > *released_slot)
+        else {
+            return Bitmap::default();
+        };
         let mut uncertain = self.unconfirmed.get(&payload).cloned().unwrap_or_default();
         uncertain.union_with(&self.damaged);
-        uncertain.intersect(read).subtract(found)
+        uncertain.intersect(read).subtract(found).subtract(unread)
+    }
+
+    /// Returns the refuted holders of the proven `payload` that had no reason to drop their shard.
+    fn list_missing_holders(&self, checker: &Checker, window: &Window, payload: PayloadId) -> Bitmap {
+        // A validator that commits another chain, as a Byzantine one may, drops its shards of this chain's payloads.
+        if payload.slot <= window.released_slot || checker.agreement.result.status == PromiseStatus::Violated {
+            return Bitmap::default();
+        }
+        let is_honest = |node: &NodeId| !checker.run.timeline.nodes[node.as_usize()].was_byzantine_since(payload.slot);
+        self.list_refuted_holders(window, payload).subtract(&self.damaged).iter().filter(is_honest).collect()
+    }
+
+    /// Returns whether `reads`, which follow the latest applied batch, lack a shard that a validator has written.
+    pub fn has_missing_shard(&self, checker: &Checker, reads: &DiskReads) -> bool {
+        let window = Window::new(self.window.first_slot, reads, &self.validators);
+        let old_payloads = reads.writes.iter().map(|read| read.payload);
+        let old_payloads = old_payloads.filter(|&it| checker.run.chain.get_proven_payload(it.slot) == Some(it));
+        let mut payloads = old_payloads.chain(reads.payloads.iter().map(|read| read.payload));
+        payloads.any(|payload| !self.list_missing_holders(checker, &window, payload).is_empty())
     }
 
     /// Requires that a read has found each shard that was written of a proven payload.
     pub fn end_window(&mut self, checker: &Checker) {
-        // A validator that commits another chain, as a Byzantine one may, drops its shards of this chain's payloads.
-        let has_one_chain = checker.agreement.result.status != PromiseStatus::Violated;
         let observed_payloads = self.unconfirmed.keys().copied().filter(|payload| payload.slot < self.tip.slot);
         for payload in Vec::from_iter(observed_payloads) {
-            let (slot, refuted) = (payload.slot, self.list_refuted_holders(payload));
+            let (slot, refuted) = (payload.slot, self.list_refuted_holders(&self.window, payload));
+            let missing = self.list_missing_holders(checker, &self.window, payload);
             let unconfirmed = self.unconfirmed.remove(&payload).unwrap_or_default();
             let first_audit = self.first_audits.get(&slot).map(|read| read.payload);
             if first_audit.or(checker.run.chain.get_proven_payload(slot)) != Some(payload) {
@@ -305,9 +297,7 @@ impl DiskLedger {
             }
             self.add_lacking(slot, &refuted);
             self.new_holders.entry(payload).and_modify(|holders| *holders = holders.subtract(&refuted));
-            let is_honest = |node: &NodeId| !checker.run.timeline.nodes[node.as_usize()].was_byzantine_since(slot);
-            let missing = Bitmap::from_iter(refuted.subtract(&self.damaged).iter().filter(is_honest));
-            if !missing.is_empty() && slot > self.window.released_slot && has_one_chain {
+            if !missing.is_empty() {
                 self.add_question(slot, QuestionKind::MissingShards(missing));
             }
             let unread = self.window.shards.get(&payload).map_or(unconfirmed.clone(), |it| unconfirmed.subtract(&it.0));
@@ -321,90 +311,6 @@ impl DiskLedger {
                 self.found_early.entry(payload).or_default().union_with(&found);
             }
         }
-    }
-
-    /// Returns the next observed blocks if `checker` has reports that its verified chain does not reach.
-    pub fn take_chain_entry(&mut self, checker: &Checker) -> Option<Entry> {
-        let (chain, slot) = (&checker.run.chain, checker.run.timeline.current_slot);
-        self.verified_tip_slot = chain.tip.slot;
-        let is_due = |read: &mut ChainRead| chain.get_last_slot() < chain.saved_slot && read.batch_slot <= slot;
-        let mut read = self.chains.pop_front_if(is_due)?;
-        // The blocks that the end of a report has read ahead come one at a time.
-        while read.blocks.last().is_some_and(|block| block.slot <= chain.saved_slot)
-            && let Some(tip) = read.find_new_tip(chain.tip.get_ref())
-            && let Some(next) =
-                self.chains.pop_front_if(|next| next.batch_slot <= slot && next.find_new_tip(tip).is_some())
-        {
-            read.blocks.extend(next.blocks);
-            (read.node, read.certificate) = (next.node, next.certificate);
-        }
-        Some(Entry::Chain { node: read.node, blocks: read.blocks, certificate: read.certificate })
-    }
-
-    /// Returns the audit of the next proven payload that is both reported and verified, with its present holders.
-    pub fn take_payload_audit(&mut self, checker: &Checker) -> Option<PayloadAudit> {
-        let chain = &checker.run.chain;
-        while let slot = Slot(self.custody.len() as u64)
-            && slot <= chain.saved_slot.min(chain.get_last_slot())
-        {
-            let (payload, read) = (chain.get_proven_payload(slot), self.first_audits.remove(&slot));
-            let holders = payload.and_then(|payload| self.new_holders.remove(&payload)).unwrap_or_default();
-            self.new_holders.retain(|payload, _| payload.slot > slot);
-            let Some((payload, saved)) = payload.zip(chain.get_slot(slot)) else {
-                self.custody.push(None);
-                continue;
-            };
-            // After a wrong post-state, which is a violation, the execution continues from the right one.
-            let roots = [None, Some(saved.record.pre_state), self.post_state];
-            let read = read.filter(|read| read.payload == payload).ok_or(QuestionKind::UnauditedPayload);
-            let read =
-                read.and_then(|it| roots.contains(&it.pre_state).then_some(it).ok_or(QuestionKind::OtherPreState));
-            let post_state = read.as_ref().ok().and_then(|read| read.audit.post_state);
-            let has_post_state = post_state.map(|root| root == saved.record.post_state);
-            self.custody.push(Some(Custody { lacking: self.validators.subtract(&holders), has_post_state }));
-            self.post_state = post_state;
-            match read {
-                Ok(PayloadRead { audit, .. }) => {
-                    let holders = self.get_shard_holders(payload);
-                    let is_rebuilt = audit.is_rebuilt && checker.run.config.can_rebuild(&holders);
-                    return Some(PayloadAudit { holders, is_rebuilt, ..audit });
-                }
-                Err(kind) => self.add_question(slot, kind),
-            }
-        }
-        None
-    }
-
-    /// Decides [`crate::Auditor::audit_state`] from the reads of the snapshots and the first audit of each later payload.
-    pub fn audit_state(&mut self, checker: &Checker) -> Option<StateAudit> {
-        let run = &checker.run;
-        let last_slot = run.chain.saved_slot.min(run.chain.get_last_slot());
-        self.list_snapshots();
-        let snapshots = self.window.snapshots.iter().flatten().filter(|read| read.snapshot.slot <= last_slot);
-        let mut bases = Vec::from_iter(snapshots.map(|read| (read.snapshot.slot, read.root)));
-        let has_snapshot = !bases.is_empty();
-        if !has_snapshot || run.is_retained(Slot(1)) {
-            bases.push((Slot::GENESIS, Some(run.backend.get_genesis_root())));
-        }
-        // A later snapshot may have replaced the one that the disks had at the end.
-        let mut is_decided = self.window.snapshots.as_ref().is_some_and(|reads| has_snapshot || reads.is_empty());
-        let is_recoverable = |&(base_slot, root): &(Slot, Option<Digest>)| {
-            let first_slot = base_slot.max(Slot(1));
-            let mut custodies =
-                self.custody.iter().take(last_slot.0 as usize + 1).skip(first_slot.0 as usize).flatten();
-            run.chain.get_slot(first_slot).is_none_or(|saved| Some(saved.record.pre_state) == root)
-                && custodies.clone().all(|it| run.config.can_rebuild(&self.validators.subtract(&it.lacking)))
-                && custodies.all(|custody| {
-                    is_decided &= custody.has_post_state.is_some();
-                    custody.has_post_state == Some(true)
-                })
-        };
-        let base_slot = bases.into_iter().find(is_recoverable).map(|(slot, _)| slot);
-        if base_slot.is_none() && !is_decided {
-            self.add_question(last_slot, QuestionKind::UnauditedFinalState);
-            return None;
-        }
-        Some(StateAudit { has_snapshot, base_slot })
     }
 }
 
@@ -430,7 +336,7 @@ impl Audit for DiskLedger {
             Some(custody) => custody.as_ref().map(|custody| self.validators.subtract(&custody.lacking)),
             None => self.new_holders.get(&payload).cloned(),
         };
-        holders.unwrap_or_default().subtract(&self.list_refuted_holders(payload))
+        holders.unwrap_or_default().subtract(&self.list_refuted_holders(&self.window, payload))
     }
 
     fn filter_working_set_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {

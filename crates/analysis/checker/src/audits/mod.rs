@@ -4,5 +4,6 @@ pub(crate) mod custody;
 pub(crate) mod ledger;
 pub(crate) mod observer;
 pub(crate) mod payloads;
+pub(crate) mod question;
 pub(crate) mod reads;
 pub(crate) mod stores;

@@ -5,6 +5,7 @@ use crate::{
         payloads::{RebuildResult, list_snapshots, read_certified_blocks, rebuild_from_holders},
         reads::{ChainRead, DiskReads, PayloadRead, ShardRead, SnapshotRead},
     },
+    checker::Checker,
     disks::{Audit, DiskTime, get_batch_length, map_payloads},
 };
 use slotsim_recording::{Action, PayloadAudit, SlotBatch};
@@ -19,7 +20,7 @@ const MAX_CHAIN_SOURCE_COUNT: usize = 8;
 /// The highest certified block, and its pre-state.
 pub type AuditStart = (Arc<Block>, Arc<dyn ExecutionState>);
 
-#[derive(Saveable)]
+#[derive(Clone, Saveable)]
 pub struct DiskObserver {
     #[saveable(environment)]
     config: Arc<Config>,
@@ -79,6 +80,25 @@ impl DiskObserver {
         }
     }
 
+    /// Continues from `tip`, whose pre-state is `state`, with the nodes' reports that `checker` has had.
+    pub fn restart_from(&mut self, checker: &Checker, tip: Arc<Block>, state: Option<Arc<dyn ExecutionState>>) {
+        let (chain, timeline) = (&checker.run.chain, &checker.run.timeline);
+        (self.next_slot, self.first_logged_slot) = (timeline.next_batch_slot, timeline.next_batch_slot + 1);
+        (self.saved_slot, self.tip, self.state) = (chain.saved_slot, tip, state);
+        (self.savers, self.writers) = Default::default();
+        for (node, state) in timeline.iter_honest_nodes().filter(|(_, state)| state.saved_slot >= self.tip.slot) {
+            self.savers.entry(state.saved_slot).or_default().insert(node);
+        }
+        self.chain_sources = vec![(timeline.current_slot, self.savers.clone())];
+        let slots = (self.tip.slot - self.count_recent_slots()).0..self.tip.slot.0;
+        self.recent_payloads = slots.filter_map(|slot| chain.get_proven_payload(Slot(slot))).collect();
+    }
+
+    /// The certified snapshot is never this far behind the tip, unless its successors are lost too.
+    fn count_recent_slots(&self) -> u64 {
+        self.config.custody_retention_slots.map_or(0, |count| 2 * (count + self.config.get_snapshot_interval()))
+    }
+
     /// Declares that a validator may have written a shard of any payload below `slot` before the first batch.
     pub fn set_first_logged_slot(&mut self, slot: Slot) {
         self.first_logged_slot = slot;
@@ -88,9 +108,9 @@ impl DiskObserver {
         self.saved_slot
     }
 
-    /// Returns `None` if a payload could not be rebuilt.
-    pub fn get_audit_start(&self) -> Option<AuditStart> {
-        Some((self.tip.clone(), self.state.clone()?))
+    /// Returns the highest block that it has read, and the pre-state of that unless a payload could not be rebuilt.
+    pub fn get_tip(&self) -> (Arc<Block>, Option<Arc<dyn ExecutionState>>) {
+        (self.tip.clone(), self.state.clone())
     }
 
     /// Takes the saves of the next slot.
@@ -142,7 +162,7 @@ impl DiskObserver {
             self.writers.extract_if(.., |payload, _| payload.slot < first_tip.slot).map(|(payload, writers)| {
                 ShardRead { payload, holders: audit.filter_working_set_holders(&writers, payload), writers }
             });
-        let writes = writes.collect();
+        let writes = Vec::from_iter(writes);
         for (batch_slot, sources) in std::mem::take(&mut self.chain_sources) {
             for (node, saved_slot) in self.select_chain_sources(batch_slot, &sources) {
                 while self.tip.slot <= saved_slot
@@ -166,7 +186,10 @@ impl DiskObserver {
         }
         let payloads = self.audit_payloads(audit, &payloads);
         self.writers.retain(|payload, _| payload.slot >= self.tip.slot);
-        let released_slot = match (audit.get_disk_time(), self.config.custody_retention_slots) {
+        let is_complete = writes.iter().all(|read| read.holders == read.writers)
+            && payloads.iter().all(|read| read.audit.holders.len() == self.config.validator_count as usize);
+        let released_slot = match (audit.get_disk_time(), self.config.custody_retention_slots.filter(|_| !is_complete))
+        {
             (_, None) => Slot::GENESIS,
             // A Byzantine validator can be a slot ahead.
             (DiskTime::Watermark, Some(slot_count)) => self.tip.slot + 1 - slot_count,
@@ -174,8 +197,8 @@ impl DiskObserver {
         };
         let has_snapshots = needs_snapshots && self.config.custody_retention_slots.is_some();
         let snapshots = has_snapshots.then(|| self.read_snapshots(audit));
-        let last_tip = self.tip.get_ref();
-        DiskReads { first_tip, last_tip, chains, payloads, writes, snapshots, released_slot, is_at_watermark }
+        let (last_tip, unread) = (self.tip.get_ref(), Bitmap::default());
+        DiskReads { first_tip, last_tip, chains, payloads, writes, snapshots, released_slot, is_at_watermark, unread }
     }
 
     fn select_chain_sources(&self, batch_slot: Slot, sources: &BTreeMap<Slot, Bitmap>) -> Vec<(NodeId, Slot)> {
@@ -221,9 +244,8 @@ impl DiskObserver {
                 reads.push(PayloadRead { payload, pre_state, audit });
             }
         }
-        // The certified snapshot is never this far behind the tip, unless its successors are lost too.
-        let slot_count = self.config.custody_retention_slots.unwrap_or_default() + self.config.get_snapshot_interval();
-        self.recent_payloads.retain(|payload| payload.slot + 2 * slot_count > self.tip.slot);
+        let first_slot = self.tip.slot - self.count_recent_slots();
+        self.recent_payloads.drain(..self.recent_payloads.partition_point(|payload| payload.slot < first_slot));
         reads
     }
 

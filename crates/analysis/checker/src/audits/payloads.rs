@@ -19,7 +19,7 @@ pub struct Auditor {
     /// Every proven payload up to this slot has been audited.
     pub audited_slot: Slot,
     /// The state after `audited_slot`; `None` once a payload could not be rebuilt.
-    state: Option<Arc<dyn ExecutionState>>,
+    pub state: Option<Arc<dyn ExecutionState>>,
 }
 
 /// What an auditor needs to continue after a restart.
@@ -65,7 +65,19 @@ impl Auditor {
         None
     }
 
-    /// Does the same for a batch of payloads, which it rebuilds together. Returns none at the end.
+    /// Executes the audited payloads up to `last_slot` again.
+    pub fn repeat_execution(&mut self, checker: &Checker, audit: &mut dyn Audit, last_slot: Slot) {
+        while self.audited_slot < last_slot {
+            self.audited_slot = self.audited_slot + 1;
+            if let Some(payload) = checker.run.chain.get_proven_payload(self.audited_slot) {
+                let rebuilt = self.rebuild_payload(checker, audit, payload);
+                self.execute_payload(payload, rebuilt);
+                self.restore_state(checker, audit);
+            }
+        }
+    }
+
+    /// Like [`Auditor::audit_next_payload`] for a batch of payloads, which it rebuilds together. Returns none at the end.
     pub fn audit_next_payloads(&mut self, checker: &Checker, audit: &mut dyn Audit) -> Vec<PayloadAudit> {
         let slots = self.audited_slot.0 + 1..=checker.run.chain.saved_slot.min(checker.run.chain.get_last_slot()).0;
         let payloads = slots.filter_map(|slot| checker.run.chain.get_proven_payload(Slot(slot)));

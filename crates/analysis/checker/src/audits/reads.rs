@@ -18,10 +18,12 @@ pub struct DiskReads {
     pub writes: Vec<ShardRead>,
     /// The certified snapshots; `None` if they were not read.
     pub snapshots: Option<Vec<SnapshotRead>>,
-    /// The disks may have deleted their shards up to this slot.
+    /// The disks may have deleted their shards up to this slot. It is 0 if every shard was found.
     pub released_slot: Slot,
     /// The window has one slot, and the disks were in the state of its end.
     pub is_at_watermark: bool,
+    /// The validators whose disks were unreachable, or may already have had a later fault. Their logs stand without a read.
+    pub unread: Bitmap,
 }
 
 /// Committed blocks from the disk of `node`, and the vote certificate of the last.

@@ -9,7 +9,8 @@ use crate::{
     error::{Result, WithPath},
 };
 use slotsim_checker::{
-    Audit, Auditor, DiskLedger, list_decidable_losses, map_payloads, order_chain_sources, read_certified_blocks,
+    Audit, Auditor, DiskLedger, DiskTime, list_decidable_losses, map_payloads, order_chain_sources,
+    read_certified_blocks,
 };
 use slotsim_recording::{DownlinkExcess, Entry, FailedRetrieval, FailureKind, ReplayedFailure, RetrievalAudit};
 use slotsim_types::{Bitmap, NodeId, PayloadId, ProtocolTime, Slot};
@@ -175,15 +176,21 @@ impl Recorder {
 
     /// The final audit of a run whose stores the coordinator cannot read.
     pub(super) fn audit_final_ledger(&mut self, ledger: &mut DiskLedger) -> Result<()> {
-        let payload_count = self.audit_holdings(ledger)?;
+        self.audit_holdings(ledger)?;
+        let payload_count = self.analysis.checker.run.iter_retained_payloads().count();
         self.add_entry(Entry::UnreadHoldings(payload_count as u64))?;
+        self.audit_ledger_state(ledger)
+    }
+
+    fn audit_ledger_state(&mut self, ledger: &mut DiskLedger) -> Result<()> {
         let state =
             self.options.config.custody_retention_slots.and_then(|_| ledger.audit_state(&self.analysis.checker));
         state.map_or(Ok(()), |state| self.add_entry(Entry::State(state)))
     }
 
-    /// Records the holders of each retained payload, and returns the number of those payloads.
-    fn audit_holdings(&mut self, audit: &mut dyn Audit) -> Result<usize> {
+    /// Records the holders of each retained payload.
+    fn audit_holdings(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        let mut unread_count = 0;
         let payloads: Vec<_> = self.analysis.checker.run.iter_retained_payloads().collect();
         for chunk in payloads.chunks(HOLDINGS_PER_ENTRY) {
             audit.take_unread_nodes();
@@ -191,14 +198,25 @@ impl Recorder {
                 map_payloads(audit, chunk, |audit, payload| (payload.slot, audit.get_shard_holders(payload)));
             let losses = holdings.iter().filter(|(_, holders)| !self.analysis.checker.run.config.can_rebuild(holders));
             self.add_unread_disks(losses.map(|&(slot, _)| slot).collect(), audit)?;
+            let fileless_holders = audit.take_fileless_holders();
+            let is_unread = |(slot, holders): &&(Slot, Bitmap)| {
+                fileless_holders.get(slot).is_some_and(|it| !self.options.config.can_rebuild(&holders.subtract(it)))
+            };
+            unread_count += holdings.iter().filter(is_unread).count() as u64;
             self.add_audit_entry(Entry::Holdings(holdings), audit)?;
         }
-        Ok(payloads.len())
+        if unread_count > 0 {
+            self.add_entry(Entry::UnreadHoldings(unread_count))?;
+        }
+        Ok(())
     }
 
     pub(super) fn audit_final_disks(&mut self, audit: &mut dyn Audit) -> Result<()> {
         self.audit_holdings(audit)?;
-        if self.options.config.custody_retention_slots.is_some() {
+        let has_retention = self.options.config.custody_retention_slots.is_some();
+        if has_retention && self.uses_ledger() && audit.get_disk_time() != DiskTime::Watermark {
+            self.audit_live_state(audit)?;
+        } else if has_retention {
             // The validators of a host that has returned stay unobserved while the chain is halted, so only the
             // reads of this audit tell which disks it lacks.
             audit.take_unread_nodes();
@@ -214,6 +232,20 @@ impl Recorder {
             self.add_audit_entry(entry, audit)?;
         }
         self.record_final_damage(audit)
+    }
+
+    /// Audits the final state without the bytes of a payload, whose files a live store may have lost since their first audit.
+    fn audit_live_state(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        let run = &self.analysis.checker.run;
+        let first_slot = audit.list_snapshots().iter().map(|snapshot| snapshot.slot).min().unwrap_or_default();
+        let slots = (first_slot.0..=run.chain.saved_slot.0).map(Slot);
+        let payloads = Vec::from_iter(slots.filter_map(|slot| run.chain.get_proven_payload(slot)));
+        let holdings =
+            map_payloads(audit, &payloads, |audit, payload| (payload.slot, audit.get_shard_holders(payload)));
+        self.observe_window(run.timeline.current_slot, true, audit, |recorder, ledger| {
+            holdings.iter().for_each(|(slot, holders)| ledger.restrict_holders(*slot, holders));
+            recorder.audit_ledger_state(ledger)
+        })
     }
 
     /// Lists the damaged stores that no batch has listed, because they were found after the last one or by the final audit.

@@ -11,14 +11,26 @@ use slotsim_types::{FrozenView, NodeId};
 
 impl Recorder {
     pub(super) fn check_next_batch(&mut self, audit: &mut dyn Audit) -> Result<()> {
-        let batch = self.pending.take_first_batch().close(&self.options.config);
-        match self.has_ledger {
-            true => self.check_observed_batch(batch, audit),
-            false => self.check_batch(batch, &mut Disks::Direct(audit)),
+        let mut batch = self.pending.take_first_batch().close(&self.options.config);
+        if self.uses_ledger() && !batch.has_unplanned_change() {
+            return self.check_observed_batch(batch, audit);
         }
+        if let Some(ledger) = self.ledger.as_ref().filter(|_| self.uses_ledger()) {
+            for (&payload, holders) in ledger.get_new_holders() {
+                batch.details.shards.writers.entry(payload).or_default().union_with(holders);
+            }
+        }
+        let disk_time = audit.get_disk_time();
+        self.check_batch(batch, &mut Disks::Direct(audit), disk_time)
     }
 
-    pub(super) fn check_batch(&mut self, mut closed_batch: ClosedBatch, disks: &mut Disks) -> Result<()> {
+    /// A ledger must have applied `closed_batch`. `disk_time` is `Ahead` in a sequential live run, which must be able to continue after each batch.
+    pub(super) fn check_batch(
+        &mut self,
+        mut closed_batch: ClosedBatch,
+        disks: &mut Disks,
+        disk_time: DiskTime,
+    ) -> Result<()> {
         // Only the last batch of an earlier process can have left any.
         self.audit_retrievals(disks.get_audit())?;
         if self.is_wall_clock && !self.analysis.is_wall_clock() {
@@ -39,20 +51,22 @@ impl Recorder {
         closed_batch.add_old_saves(|node| self.analysis.checker.run.timeline.nodes[node.as_usize()].first_timed_slot);
         let ClosedBatch { mut batch, arrivals, mut true_times, mut details, .. } = closed_batch;
         let (reports, repairs) = (details.take_failure_reports(), std::mem::take(&mut details.repairs));
-        if let Disks::Ledger(ledger) = disks {
-            ledger.apply_batch(&self.analysis.checker, &batch, &details.shards);
-        }
-        if let DiskTime::Ahead(time) = disks.get_audit().get_disk_time() {
+        let is_live = disk_time != DiskTime::Watermark;
+        if let Disks::Ledger(_) = disks {
+            if is_live {
+                self.add_entry(Entry::ShardLog(std::mem::take(&mut details.shards)))?;
+            }
+        } else if let DiskTime::Ahead(time) = disk_time {
             let writers = std::mem::take(&mut details.shards.writers);
             self.custody_auditor.complete_validators = std::mem::take(&mut details.complete_validators);
             let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
             self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
-            if !repairs.is_empty() {
-                self.add_entry(Entry::Repairs(repairs))?;
-            }
-        } else {
+        }
+        if !is_live {
             // Such an engine continues only from checkpoints, which have the repairs.
             self.custody_auditor.add_repairs(&self.analysis.checker, repairs);
+        } else if !repairs.is_empty() {
+            self.add_entry(Entry::Repairs(repairs))?;
         }
         if let Some(custody) = find_early_repairs(&self.analysis.checker, &details) {
             self.add_entry(Entry::Custody(custody))?;
@@ -60,7 +74,6 @@ impl Recorder {
         if let Some(filter) = &self.options.trace {
             self.pending_arrivals.add_samples(filter, &samples);
         }
-        let is_live = disks.get_audit().get_disk_time() != DiskTime::Watermark;
         if let Some(files) = self.files.as_ref().filter(|files| is_live && !files.nodes.is_after_final_slot(batch.slot))
         {
             write_measurements(&files.directory, batch.slot, (&files.nodes.measurements, &self.pending_arrivals))?;

@@ -143,6 +143,9 @@ impl Recorder {
                 self.get_unopened_files().trace_prefixes.clone_from(prefixes);
             }
             self.apply_entry(&entry);
+            if let Some(ledger) = self.ledger.as_mut().filter(|_| !self.has_late_audits) {
+                ledger.restore_entry(&self.analysis.checker, &entry);
+            }
             if let Entry::Custody(audit) = &entry {
                 self.custody_auditor.skip_audit(audit);
             }

@@ -39,11 +39,12 @@ impl Recorder {
             generation_number,
             slow_retrievals,
             options: _,
-            has_ledger: _,
+            is_ledger_enabled: _,
+            has_late_audits,
             first_question: _,
             workload: _,
             unopened_files: _,
-            may_lack_audits: _,
+            may_lack_audits,
             next_failures: _,
             unaudited_failures: _,
             checkpoint_time: _,
@@ -61,6 +62,7 @@ impl Recorder {
             saver.save_value(schedule);
             saver.save_value(observer);
             saver.save_value(ledger);
+            saver.save_value(&(*has_late_audits, *may_lack_audits));
         })
     }
 
@@ -76,7 +78,7 @@ impl Recorder {
             self.event_digests,
             (self.slow_retrievals, self.pending_arrivals),
             (self.pending, self.analysis, self.auditor, self.custody_auditor, self.schedule),
-            (self.observer, self.ledger),
+            (self.observer, self.ledger, self.has_late_audits, self.may_lack_audits),
         ) = saved.create_loader(&environment).load_section(section)?;
         let unopened_table = self.unopened_files.as_mut().map(|files| &mut files.nodes);
         if let Some(table) = self.files.as_mut().map(|files| &mut files.nodes).or(unopened_table) {

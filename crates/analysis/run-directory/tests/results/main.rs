@@ -10,6 +10,7 @@ mod files;
 mod late_audits;
 mod late_reports;
 mod late_retrieval_audits;
+mod ledger;
 mod long_syncs;
 mod lost_saves;
 mod model_digest;

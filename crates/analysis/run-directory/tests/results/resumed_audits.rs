@@ -18,7 +18,7 @@ fn record_until(mut run: Run, end_slot: u64) -> (Vec<u8>, Disks) {
 
 /// Truncates the recording after each entry of the batches of `slots`, and resumes it. Returns the uninterrupted summary.
 #[track_caller]
-fn assert_resume_changes_no_result(create_run: impl Fn() -> Run, slots: Range<u64>) -> Summary {
+pub fn assert_resume_changes_no_result(create_run: impl Fn() -> Run, slots: Range<u64>) -> Summary {
     let (_parent, expected, expected_summary) = record_run(create_run(), 1);
     let (mut length, (recording, disks)) =
         (record_until(create_run(), slots.start).0.len(), record_until(create_run(), slots.end));

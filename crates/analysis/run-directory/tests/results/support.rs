@@ -37,11 +37,17 @@ pub struct Disks {
     pub time: Option<ProtocolTime>,
     /// The argument of the latest call of `release_shards`.
     pub released_slot: Slot,
+    /// What `repeat_writes` adds to `holders`.
+    pub replayed_holders: BTreeMap<Slot, Bitmap>,
 }
 
 impl Audit for Disks {
     fn take_unread_nodes(&mut self) -> Option<Bitmap> {
         self.unread_nodes.clone()
+    }
+
+    fn repeat_writes(&mut self) {
+        self.holders.append(&mut self.replayed_holders);
     }
 
     fn get_disk_time(&self) -> DiskTime {
@@ -88,6 +94,8 @@ pub struct Run {
     pub options: RecorderOptions,
     pub inputs: Vec<(ProtocolTime, NodeId, Input)>,
     pub disks: Disks,
+    /// See [`Recorder::enable_ledger`].
+    pub has_ledger: bool,
 }
 
 pub fn get_time(slot: u64, offset_ms: i64) -> ProtocolTime {
@@ -124,7 +132,7 @@ impl Run {
             trace: scenario.get_trace_filter().cloned(),
             scenario,
         };
-        let mut run = Run { options, inputs: Vec::new(), disks: Disks::default() };
+        let mut run = Run { options, inputs: Vec::new(), disks: Disks::default(), has_ledger: false };
         run.script_slots(&format!("{outcomes}{}", "p".repeat(EXTRA_SLOT_COUNT)), alter_header);
         run
     }
@@ -266,6 +274,9 @@ impl Run {
     /// Feeds the inputs from the recorder's watermark up to `end_slot`, spreading the nodes over `collector_count`
     /// collectors.
     pub fn feed(&mut self, recorder: &mut Recorder, collector_count: usize, end_slot: u64) {
+        if self.has_ledger {
+            recorder.enable_ledger();
+        }
         self.inputs.sort_by_key(|&(time, ..)| time);
         let mut collectors: Vec<_> = (0..collector_count).map(|_| recorder.create_collector()).collect();
         let times = recorder.get_watermark()..get_time(end_slot, 0);

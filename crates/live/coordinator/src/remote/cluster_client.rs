@@ -427,6 +427,7 @@ impl Stores for ClusterClient {
         for shares in self.request_from_owners::<Vec<ShardHolders>>(validators, create_request) {
             for (total, share) in totals.iter_mut().zip(shares) {
                 total.holders.union_with(&share.holders);
+                total.fileless.union_with(&share.fileless);
                 total.lost.union_with(&share.lost);
             }
         }

@@ -1,5 +1,6 @@
 //! Reads the nodes' stores only outside replays, and has a replay write the shards again that are lost before their audit.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
@@ -20,12 +21,14 @@ pub struct GatedStores {
     pub audited_slot: Mutex<Slot>,
     /// The latest slot whose lost shards a replay has written again.
     replayed_slot: Mutex<Slot>,
+    /// The result of [`Stores::take_fileless_holders`]; `None` before the final audit.
+    fileless_holders: Mutex<Option<BTreeMap<Slot, Bitmap>>>,
 }
 
 impl GatedStores {
     pub fn new(stores: Arc<dyn Stores>, gate: Arc<ReplayGate>, checkpoints: Arc<CheckpointKeeper>) -> GatedStores {
-        let (failure, audited_slot, replayed_slot) = Default::default();
-        GatedStores { stores, gate, checkpoints, failure, audited_slot, replayed_slot }
+        let (failure, audited_slot, replayed_slot, fileless_holders) = Default::default();
+        GatedStores { stores, gate, checkpoints, failure, audited_slot, replayed_slot, fileless_holders }
     }
 
     /// Returns false if the shards of `slot` have had their replay, so that their absence is a finding.
@@ -79,6 +82,11 @@ impl Stores for GatedStores {
             let lists = self.read_stores(|stores| stores.audit_holders(validators, payloads, search, audited_slot));
             let lost_slots = payloads.iter().zip(&lists).filter(|(_, it)| !it.lost.is_empty()).map(|(it, _)| it.slot);
             if !lost_slots.max().is_some_and(|slot| self.replay_lost_shards(slot)) {
+                if let Some(holders) = &mut *self.fileless_holders.lock() {
+                    for (payload, list) in payloads.iter().zip(&lists).filter(|(_, list)| !list.fileless.is_empty()) {
+                        holders.entry(payload.slot).or_default().union_with(&list.fileless);
+                    }
+                }
                 return lists.into_iter().map(|it| it.holders).collect();
             }
         }
@@ -105,7 +113,22 @@ impl Stores for GatedStores {
         self.stores.take_unread_nodes()
     }
 
+    fn repeat_writes(&self) {
+        let plan = self.gate.plan.get_copy();
+        if plan.can_replay() {
+            self.gate.request_replay();
+        }
+        if self.gate.plan.get_copy().generation == plan.generation {
+            _ = self.failure.set("a store lacks a shard, and the run stopped before a replay could write it".into());
+        }
+    }
+
+    fn take_fileless_holders(&self) -> BTreeMap<Slot, Bitmap> {
+        self.fileless_holders.lock().as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
     fn start_final_audit(&self) {
+        *self.fileless_holders.lock() = Some(BTreeMap::new());
         self.stores.start_final_audit();
     }
 

@@ -13,6 +13,7 @@ use slotsim_virtual::{ENGINE_NAME, ReadSchedule, RunOptions, check, generate_rep
 use std::{
     fs,
     ops::{ControlFlow, Range},
+    sync::Arc,
 };
 
 fn parse_scenario(text: &str) -> Scenario {
@@ -89,6 +90,19 @@ fn violations_and_tables_do_not_depend_on_the_boundaries() {
             assert_eq!(check(&directory).unwrap().promises, expected.promises, "{settings}");
         }
     });
+}
+
+/// The excess of the fault model lasts until the validators have their shards of the snapshot.
+#[test]
+fn repair_under_retention_ends_in_the_same_slot_with_sparse_reads() {
+    for crash_slot in [17, 19, 22, 26] {
+        let fault = format!("{{ kind = 'crash', disk = 'empty', validators = '0-3', slots = '{crash_slot}' }}");
+        let scenario = parse_scenario(&format!("{SMALL_CLUSTER}{RETENTION}\nfaults = [{fault}]"));
+        let expected = run_in_memory(&scenario, RunOptions::default()).unwrap().summary;
+        assert!(!expected.fault_model_excesses.is_empty());
+        let plan = MergePlan { report_slot_count: 12, read_schedule: ReadSchedule::Sparse, is_final_attempt: false };
+        assert_eq!(find_merge_difference(&scenario, plan, &expected), None, "crash in slot {crash_slot}");
+    }
 }
 
 #[test]
@@ -207,6 +221,20 @@ fn final_state_needs_the_snapshots() {
     let drop_snapshots = |report: &mut Report| report.windows.iter_mut().for_each(|it| it.reads.snapshots = None);
     let outcome = merge_defective_report(RETENTION, 40, |kind| *kind == QuestionKind::UnreadSnapshots, drop_snapshots);
     assert_incomplete(&outcome, "the snapshots were not read");
+}
+
+#[test]
+fn invalid_vote_certificate_in_a_report_is_a_violation() {
+    let plan = MergePlan { report_slot_count: 10, read_schedule: ReadSchedule::Sparse, is_final_attempt: true };
+    let swap_signature = |report: &mut Report| {
+        let chains = &mut report.windows[0].reads.chains;
+        if report.slots.start.0 == 10 {
+            Arc::make_mut(&mut chains[3].certificate).signature = chains[4].certificate.signature;
+        }
+    };
+    let summary = merge_reports(&parse_scenario(SMALL_CLUSTER), plan, None, swap_signature).unwrap().summary;
+    let finding = summary.promises.agreement.first_violation.unwrap();
+    assert_eq!((finding.slot, finding.kind), (12, Some(ViolationKind::InvalidCertificate)));
 }
 
 #[test]
