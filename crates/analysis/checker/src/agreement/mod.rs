@@ -12,11 +12,12 @@ use crate::{
     violation::ViolationKind,
 };
 use certificates::{CertificateConflict, UnreportedSignatures};
+use rayon::prelude::*;
 use signing::SigningHistory;
 use slotsim_recording::{Action, SlotBatch};
 use slotsim_state::{Saveable, SharedVec};
 use slotsim_types::{Aggregate, Bitmap, Block, BlockRef, Digest, NodeId, Slot, Statement, StatementKind};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 #[derive(Saveable)]
 pub struct AgreementChecker {
@@ -28,6 +29,9 @@ pub struct AgreementChecker {
     /// Indexed by [`NodeId`].
     pub(crate) signing_histories: SharedVec<SigningHistory>,
     unreported_signatures: UnreportedSignatures,
+    /// Vote certificates of coming blocks whose signatures are valid.
+    #[saveable(cache)]
+    verified_certificates: BTreeMap<BlockRef, Arc<Aggregate>>,
     /// Conflicts that validators with a scheduled Byzantine fault signed during the latest batch. A fault follows the
     /// validator's clock, so `clock_skew` lets it begin before its slot does.
     pending_conflicts: Vec<(NodeId, Slot, String)>,
@@ -47,6 +51,7 @@ impl AgreementChecker {
             signers: BTreeMap::new(),
             signing_histories: SharedVec::new(SigningHistory::default(), node_count),
             unreported_signatures: UnreportedSignatures::default(),
+            verified_certificates: BTreeMap::new(),
             pending_conflicts: Vec::new(),
         }
     }
@@ -127,6 +132,12 @@ impl AgreementChecker {
         );
     }
 
+    /// Verifies the signatures of the next `certificates` on all cores, so that their serial checks need not.
+    pub fn verify_certificates_ahead(&mut self, run: &RunHistory, certificates: Vec<Arc<Aggregate>>) {
+        let valid = certificates.into_par_iter().filter(|certificate| run.backend.verify_aggregate(certificate));
+        self.verified_certificates = valid.map(|certificate| (certificate.statement.block, certificate)).collect();
+    }
+
     /// Returns whether `certificate`, from the disk of `node`, commits `block`.
     pub(crate) fn check_vote_certificate(
         &mut self,
@@ -139,7 +150,8 @@ impl AgreementChecker {
         let statement = &certificate.statement;
         let is_valid = (statement.kind, statement.slot, statement.block) == (StatementKind::Vote, block.slot, block)
             && run.is_quorum(&certificate.signers)
-            && run.backend.verify_aggregate(certificate);
+            && (self.verified_certificates.remove(&block).is_some_and(|verified| *verified == *certificate)
+                || run.backend.verify_aggregate(certificate));
         if is_valid {
             self.add_certificate(run, certificate);
         } else {

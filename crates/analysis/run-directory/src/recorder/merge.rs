@@ -7,7 +7,7 @@ use crate::{
     options::RecorderOptions,
     reports::{Report, SegmentReport},
 };
-use slotsim_checker::{AuditStart, DiskObserver, Question, QuestionKind};
+use slotsim_checker::{AuditStart, Checker, DiskObserver, Question, QuestionKind};
 use slotsim_metrics::{Findings, Progress, SlotRow, Summary};
 use slotsim_recording::EngineReport;
 use slotsim_types::Slot;
@@ -50,6 +50,9 @@ impl Merge {
             let slots = report.get_slots();
             let name = format!("the report of slots {} to {}", slots.start, slots.end - 1);
             let report = report.decode().ok_or("its bytes are damaged").with_path(name.as_ref())?;
+            let chains = report.windows.iter().flat_map(|window| &window.reads.chains);
+            let Checker { run, agreement, .. } = &mut self.recorder.analysis.checker;
+            agreement.verify_certificates_ahead(run, chains.map(|read| read.certificate.clone()).collect());
             let flow = self.recorder.check_report(report, Recorder::may_end)?;
             self.recorder.sync_recording()?;
             let question = self.recorder.first_question.take().or_else(|| self.recorder.find_final_question());
