@@ -1,3 +1,4 @@
+mod caching_backend;
 mod cluster_state;
 mod coverage;
 mod differential;

@@ -1,5 +1,6 @@
 //! Plans a scenario, and compares its boundaries with a virtual run that has the real backend.
 
+use crate::caching_backend::CachingBackend;
 use slotsim_backend::{KeySet, RealBackend};
 use slotsim_planner::{
     Boundary, ChainPiece, ClusterDigest, Expansion, PlanInputs, PlanOptions, PlanStart, SkippedSlot, expand,
@@ -93,8 +94,8 @@ impl Plan {
 
     /// Describes each boundary that differs from the state of a virtual run with the backend of `inputs`.
     pub fn list_wrong_boundaries(&self, inputs: &PlanInputs) -> Vec<String> {
-        let engine =
-            PlanningEngine::new_with_backend(inputs.scenario, inputs.config.clone(), inputs.backend.clone()).unwrap();
+        let backend = Arc::new(CachingBackend::new(inputs.backend.clone()));
+        let engine = PlanningEngine::new_with_backend(inputs.scenario, inputs.config.clone(), backend).unwrap();
         let (mut index, mut differences) = (0, Vec::new());
         let result = engine.run(None, (1, &|| false), self.boundaries.iter().map(Boundary::get_slot), |report| {
             if report.is_desired {
