@@ -20,9 +20,8 @@ pub fn create_node_environment(
     schedule: &SharedFaultSchedule,
     backend: Arc<dyn Backend>,
 ) -> Environment {
-    Environment::default()
-        .with_value(protocol.clone())
-        .with_value(protocol.config.clone())
+    protocol
+        .create_environment()
         .with_value(schedule.clone())
         .with_value(create_node_factory(protocol, schedule).into_twin_factory())
         .with_value(backend)

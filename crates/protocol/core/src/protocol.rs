@@ -3,6 +3,7 @@
 use crate::aggregation::Groups;
 use crate::voting::{self, UnknownVotingRule, VotingRule};
 use slotsim_gossip::{Overlay, ProofOverlay};
+use slotsim_state::Environment;
 use slotsim_strategy::{Strategy, UnknownStrategy, find_strategy};
 use slotsim_types::{Backend, Block, Config, Workload};
 use std::sync::Arc;
@@ -47,5 +48,10 @@ impl Protocol {
             omits_records: false,
             config,
         }))
+    }
+
+    /// Returns the inputs of this crate's saved nodes.
+    pub fn create_environment(self: &Arc<Protocol>) -> Environment {
+        self.overlay.extend_environment(Environment::default().with_value(self.clone()).with_value(self.config.clone()))
     }
 }

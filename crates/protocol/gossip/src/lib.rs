@@ -25,7 +25,7 @@ use members::Members;
 use mesh::Graph;
 use router::Router;
 use segmented::{Forest, Segmented};
-use slotsim_state::Saveable;
+use slotsim_state::{Environment, Saveable};
 use slotsim_types::{
     Config, Context, Fragment, GossipMessage, GossipMode, GossipTimer, INITIAL_BUFFER_CAPACITY, Input, NodeId,
     NodeTime, Payload, PayloadId, PrefetchStage, Slot, prefetch_value,
@@ -49,6 +49,14 @@ impl Overlay {
             GossipMode::Whole => Tables::Whole(Graph::new(config)),
             GossipMode::Announced => Tables::Announced(Graph::new(config)),
         })
+    }
+
+    /// Adds the tables that a saved [`PayloadGossip`] refers to. They grow with the number of nodes, so no node saves them.
+    pub fn extend_environment(&self, environment: Environment) -> Environment {
+        match &self.0 {
+            Tables::Segmented(forest) => environment.with_value(forest.clone()),
+            Tables::Whole(_) | Tables::Announced(_) => environment,
+        }
     }
 }
 

@@ -4,7 +4,6 @@
 //! one stripe, with a fan-out proportional to its uplink, and a leaf in the others.
 
 use crate::members::{Members, get_uplink};
-use slotsim_state::Saveable;
 use slotsim_types::{Config, MAX_STRIPE_COUNT, NodeId, derive_random};
 use std::cmp::Reverse;
 
@@ -22,7 +21,6 @@ const MIN_RELAYS_PER_BUILDER: usize = 4;
 const MAX_DIRECT_BUILDER_COUNT: usize = 64;
 const BUILDER_FAN_OUT: usize = 16;
 
-#[derive(Saveable)]
 pub(crate) struct Forest {
     pub members: Members,
     pub trees: Vec<Tree>,
@@ -30,7 +28,6 @@ pub(crate) struct Forest {
     pub median_uplink: u64,
 }
 
-#[derive(Saveable)]
 pub(crate) struct Tree {
     /// If the publisher sends to only one of several regional roots, the root of the next largest region.
     pub backup_root: Option<NodeId>,

@@ -45,6 +45,7 @@ pub(crate) struct Segmented {
     push_duration: Nanos,
     /// The mean time of a hop from the proposer to this node, for the latest payload that needed no download.
     hop_time: Nanos,
+    #[saveable(environment)]
     forest: Arc<Forest>,
 }
 
