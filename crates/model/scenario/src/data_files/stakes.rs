@@ -41,6 +41,11 @@ pub(super) fn read_stake_file(text: &str) -> DataResult<(Vec<StakeEntry>, String
         stake.map_err(|cause| DataError::new(row.line, format!("{STAKE_COLUMN}: {cause}; {remedy}")))
     };
     let stakes = rows.iter().map(read_stake).collect::<DataResult<Vec<_>>>()?;
+    for row in table.read_skipped_rows(&rows).iter().filter(|_| column > 0) {
+        if let Ok(stake) = read_stake(row) {
+            refuse_skipped_validator(row, stake, &rows, &stakes)?;
+        }
+    }
     let amounts = convert_to_integers(&stakes).map_err(|message| DataError::new(None, message))?;
     let amounts = Vec::from_iter(amounts.into_iter().map(|amount| amount as f64));
     refuse_footer(&rows, &amounts, column)?;
@@ -63,6 +68,23 @@ fn is_stake_name(cell: &str) -> bool {
 fn find_unit(cell: &str) -> &str {
     let suffix = &cell[cell.trim_end_matches(char::is_alphabetic).len()..];
     if UNITS.contains(&suffix.to_lowercase().as_str()) { suffix } else { "" }
+}
+
+/// Returns an error if the skipped `row`, which has `stake`, may be a validator with a name like a comment or an aggregate.
+/// Without that validator, every later one of `rows` would have another index.
+fn refuse_skipped_validator(row: &Row, stake: DecimalStake, rows: &[Row], stakes: &[DecimalStake]) -> DataResult<()> {
+    if let Some(text) = row.get_cell(0).strip_prefix('#') {
+        let message = "the row has a stake, and starts with `#`; write `# ` before a comment, or remove `#` from a validator's name";
+        return if text.starts_with([' ', '#']) { Ok(()) } else { Err(DataError::new(row.line, message)) };
+    }
+    // A total may be rounded.
+    let is_below_half = || {
+        let amounts = convert_to_integers(&[&[stake], stakes].concat());
+        amounts.is_ok_and(|amounts| 2 * amounts[0] < amounts[1..].iter().sum())
+    };
+    let is_sum = ["total", "sum"].contains(&&*normalize_name(row.get_cell(0)));
+    let is_between_rows = (rows[0].line..rows[rows.len() - 1].line).contains(&row.line);
+    if is_between_rows || (is_sum && is_below_half()) { Err(create_aggregate_error(row, 0)) } else { Ok(()) }
 }
 
 /// Returns an error if the last row has the name of a statistic, or one of the last rows has the sum of those above it.

@@ -174,6 +174,13 @@ impl Table {
         read_rows(&self.text, self.delimiter).filter(is_central).collect()
     }
 
+    /// Returns the rows after the header that are not among `data_rows`, which are in the order of the file.
+    pub fn read_skipped_rows(&self, data_rows: &[Row]) -> Vec<Row> {
+        let is_skipped =
+            |row: &Row| row.line > self.header.line && data_rows.binary_search_by_key(&row.line, |it| it.line).is_err();
+        read_rows(&self.text, self.delimiter).filter(is_skipped).collect()
+    }
+
     /// Like [`Table::read_data_rows`], but `is_aggregate` selects the aggregates.
     pub fn read_rows_except(&self, max_row_count: usize, is_aggregate: impl Fn(&Row) -> bool) -> DataResult<Vec<Row>> {
         self.refuse_quoted_rows()?;

@@ -128,6 +128,10 @@ fn invalid_stake_file_is_refused_with_its_line() {
         ("name;stake\na;5\nb;1,234\nc;7\n", "line 3: `1,234` may be 1234 or 1.234"),
         ("stake\n5\n6\n7\n18\n", "line 5: the row has the sum of the rows above it"),
         ("name,stake\na,5\nb,6\nc,7\nMittelwert,6\n", "line 5: `Mittelwert` may label an aggregate"),
+        ("name,stake\na,32\n#1 Staking,64\nb,2048\nc,1\n", "line 3: the row has a stake, and starts with `#`"),
+        ("name,stake\na,32\nb,2048\nc,1\n#pool,64\n", "line 5: the row has a stake, and starts with `#`"),
+        ("name,stake\na,32\nTotal,64\nb,2048\nc,1\n", "line 3: `Total` may label an aggregate"),
+        ("name,stake\na,32\nb,2048\nc,1\nSum,7\n", "line 5: `Sum` may label an aggregate"),
     ] {
         assert_refused(STAKE_FILE, contents, expected);
     }
