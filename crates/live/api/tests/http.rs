@@ -759,6 +759,19 @@ fn download_that_waits_for_a_slow_response_to_another_is_overloaded() {
 }
 
 #[test]
+fn response_without_a_body_is_aborted_and_requested_again() {
+    let (node, _) = start_node_with_two_sources();
+    let (encoded, attempt_count) = (node.backend.encode_payload(&node.payload).unwrap(), AtomicU64::new(0));
+    node.validators.set_responses(node.payload.id, move |validator| {
+        match validator == NodeId(1) && attempt_count.fetch_add(1, Ordering::Relaxed) == 0 {
+            true => MockResponse::HeadOnly,
+            false => MockResponse::Shard(encoded.get_shard(validator)),
+        }
+    });
+    node.assert_download(node.request_payload(&node.payload), &node.payload);
+}
+
+#[test]
 #[ignore = "waits for timeouts in real time"]
 fn response_that_advances_is_not_aborted_at_the_timeout_of_its_request() {
     let (node, _) = start_node_with_two_sources();

@@ -4,7 +4,7 @@ use parking_lot::{Condvar, Mutex};
 use slotsim_types::{Digest, Fragment, NodeId, PayloadId};
 use std::{
     collections::{HashMap, HashSet},
-    io::{BufRead, BufReader, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
     sync::Arc,
     thread,
@@ -17,6 +17,8 @@ pub enum MockResponse {
     Shard(Fragment),
     Denial,
     Disconnect,
+    /// The head of a response whose body never arrives.
+    HeadOnly,
     /// A shard whose bytes arrive at a constant rate over this duration.
     SlowShard(Fragment, Duration),
 }
@@ -74,6 +76,11 @@ fn answer_request((state, changed): &(Mutex<MockState>, Condvar), mut stream: Tc
             Some(MockResponse::Shard(shard)) => Some(Some(shard)),
             Some(MockResponse::Denial) => Some(None),
             Some(MockResponse::Disconnect) => return None,
+            Some(MockResponse::HeadOnly) => {
+                drop(state);
+                write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n").ok()?;
+                return stream.read(&mut [0]).ok().map(drop);
+            }
             Some(MockResponse::SlowShard(shard, shard_duration)) => {
                 duration += shard_duration;
                 Some(Some(shard))
