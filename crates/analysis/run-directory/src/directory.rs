@@ -18,7 +18,7 @@ use std::{
 };
 
 /// The version of every file in a run directory but the recording, which has its own.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;
 
 pub const MANIFEST_FILE: &str = "manifest.json";
 pub const SCENARIO_FILE: &str = "scenario.toml";
