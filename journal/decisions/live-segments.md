@@ -61,12 +61,38 @@ A length is the lesser of the slots before it and a share of those after it, div
 A killed coordinator would lose the tasks in progress, which is about half a segment of each worker. A new queue therefore adopts the
 attempts of workers that the user has started. Launched workers exit instead, so that no process outlives a killed run.
 
+## The plan beside local tasks
+
+The planner first used every core. Its sequential virtual run waits for all of its threads at every step, and these competed with 2,080
+node processes. It now has one thread if the tasks run on the same machine. `standard --slots 130` on 4 cores of a loaded machine, in the
+`dev` profile, one run each:
+
+| Threads of the virtual run | Plan complete | Coordinator's CPU time | Whole run |
+|---|---|---|---|
+| 4 | 91 s | 57 s | 199 s |
+| 1 | 12 s | 9 s | 187 s |
+
+In the second run the 4 segments had 3.5 core-seconds a slot, and the directory at most 0.9 GB. The cores were 86% in user code, 14% in
+the kernel and 0.5% idle. A task took 2.2 s to derive its state, 4.4 s to start, 73 s for its slots, 4.8 s to stop and 1 s to report.
+
+## Failures on one machine
+
+- Five workers ran 2,500 slots of 7 validators. One was killed, one paused, one cut off by a link that went down, and one had a full disk.
+  The coordinator was killed once. The run had the virtual run's `model_digest`, with 59 accepted segments, 16 repeated and none rejected.
+- Its tail was a segment in which an emptied validator repaired 2,300 shards. It was slow on every worker, and three others duplicated it.
+  A task now has at most three running attempts.
+- Slurm 22.05 with three `slurmd` and `srun` as the launcher: SIGKILL of the coordinator left no job and no file, and `resume` finished the run.
+
 ## Bugs that the tests found
 
 - The simulation: a task that had failed everywhere was started again in the poll that reported its failure, and so was never given up.
   It appeared only after restarts of the queue were added, which left all workers free at once.
 - The simulation, seed 1015 of 6,000: a full disk and the task's own error came at the same progress, and the message named the disk. It now
   has both.
+- The simulation, seed 235: after a restart of the queue, a late worker with a full disk completed the expected number of workers while the
+  only healthy one was paused. The queue now waits for a time instead of a number. 20,000 seeds then passed.
+- The test with boundaries inside long faults hung. A builder that withholds its proof keeps the payload that it has built on the parent's
+  post-state, and the regenerator lacked that recipe.
 - A worker that the user had started waited for ten minutes after a complete run, because the coordinator had exited between two polls.
 - The live fuzzer killed the local worker before its first poll, and the run took that for a failed preflight.
 - My first mutant for a dropped shard write deleted only the archive. The audit rightly found the shards in the write-ahead log.

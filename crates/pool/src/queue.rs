@@ -24,8 +24,8 @@ pub struct QueueOptions {
     pub worker_timeout: Duration,
     /// An attempt without progress for this time has failed, and a worker without a poll is forgotten.
     pub stall_timeout: Duration,
-    /// No task has failed everywhere before this many workers have polled, or `stall_timeout` has passed.
-    pub expected_worker_count: usize,
+    /// No task has failed everywhere before this time, within which further workers are expected.
+    pub join_timeout: Duration,
     /// The fixed cost of an attempt, in the unit of [`TaskOptions::size`].
     pub setup_size: u64,
     /// It must be random, so that no attempt of an earlier queue has the id of one of this queue.
@@ -146,23 +146,23 @@ impl<T: Clone + PartialEq> Queue<T> {
     /// Cancels the attempts of `task`, and starts no other.
     pub fn remove_task(&mut self, task: TaskId) {
         self.open_tasks.remove(&(self.tasks[task.0].options.priority, task));
-        self.end_attempts(Outcome::Cancelled, |attempt| attempt.task == task);
+        self.end_attempts(|attempt| attempt.task == task);
     }
 
     pub fn remove_all_tasks(&mut self) {
         self.open_tasks.clear();
-        self.end_attempts(Outcome::Cancelled, |_| true);
+        self.end_attempts(|_| true);
     }
 
     /// Repeats the tasks of a worker that is known to have ended.
     pub fn remove_worker(&mut self, worker: WorkerId) {
         self.workers.remove(&worker);
-        self.end_attempts(Outcome::Lost, |attempt| attempt.worker == worker);
+        self.end_attempts(|attempt| attempt.worker == worker);
     }
 
     pub fn remove_all_workers(&mut self) {
         self.workers.clear();
-        self.end_attempts(Outcome::Lost, |_| true);
+        self.end_attempts(|_| true);
     }
 
     pub fn get_task(&self, task: TaskId) -> &T {
@@ -282,9 +282,14 @@ impl<T: Clone + PartialEq> Queue<T> {
         self.open_tasks.contains(&(self.tasks[task.0].options.priority, task))
     }
 
-    fn end_attempts(&mut self, outcome: Outcome, is_selected: impl Fn(&Attempt) -> bool) {
-        let attempts = self.attempts.extract_if(.., |_, attempt| is_selected(attempt));
-        self.events.extend(attempts.map(|(_, attempt)| Event::AttemptEnded(attempt.into(), outcome)));
+    fn end_attempts(&mut self, is_selected: impl Fn(&Attempt) -> bool) {
+        for (_, attempt) in self.attempts.extract_if(.., |_, attempt| is_selected(attempt)) {
+            let is_responsive = self.workers.get(&attempt.worker).is_some_and(|worker| worker.is_responsive);
+            self.events.push(Event::AttemptEnded(
+                attempt.into(),
+                if is_responsive { Outcome::Cancelled } else { Outcome::Lost },
+            ));
+        }
     }
 
     /// Continues an attempt that an earlier queue has started, if this one has the same task.
@@ -292,7 +297,7 @@ impl<T: Clone + PartialEq> Queue<T> {
         let mut tasks = self.open_tasks.iter().map(|&(_, task)| task);
         let Some(task) = tasks.find(|&task| *self.get_task(task) == assignment.task) else { return };
         // Another worker may have polled first, and got the task.
-        self.end_attempts(Outcome::Cancelled, |it| it.task == task && it.status.completed_size < status.completed_size);
+        self.end_attempts(|it| it.task == task && it.status.completed_size < status.completed_size);
         let earlier_duration = Duration::from_millis(status.phases.iter().map(|phase| phase.duration_ms).sum());
         self.attempts
             .insert(assignment.attempt, Attempt { earlier_duration, ..self.create_attempt(now, task, worker) });
@@ -320,7 +325,7 @@ impl<T: Clone + PartialEq> Queue<T> {
                 < MIN_CONTINUED_SHARE * self.tasks[attempt.task.0].options.size as f64
         };
         let tasks = Vec::from_iter(attempts.filter(is_far_from_end).map(|attempt| attempt.task));
-        self.end_attempts(Outcome::Cancelled, |attempt| attempt.worker == worker && tasks.contains(&attempt.task));
+        self.end_attempts(|attempt| attempt.worker == worker && tasks.contains(&attempt.task));
     }
 
     fn update_attempt(&mut self, now: Duration, id: AttemptId, status: AttemptStatus) {
@@ -355,10 +360,8 @@ impl<T: Clone + PartialEq> Queue<T> {
             latest_result.is_some_and(|(time, _)| time > failure.report_time)
         };
         let healthy_workers = BTreeSet::from_iter(failures.iter().filter(is_healthy).map(|failure| failure.worker));
-        let have_all_joined =
-            self.joined_workers.len() >= self.options.expected_worker_count || now >= self.options.stall_timeout;
         healthy_workers.len() >= MAX_HEALTHY_FAILURE_COUNT
-            || (have_all_joined
+            || (now >= self.options.join_timeout
                 && failures.len() >= MAX_FAILURE_COUNT
                 && !self.workers.is_empty()
                 && self.workers.keys().all(|&worker| self.count_failures(task, worker) >= 2))

@@ -236,7 +236,7 @@ mod tests {
         let options = QueueOptions {
             worker_timeout: timeout,
             stall_timeout: timeout,
-            expected_worker_count: 1,
+            join_timeout: timeout,
             setup_size: 0,
             first_attempt: AttemptId(0),
         };

@@ -1,7 +1,7 @@
 //! One process of the coordinator: opens the pool, the workers, the checker and the API, and writes the results.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde_json::json;
@@ -56,7 +56,7 @@ impl Session<'_> {
         let queue_options = QueueOptions {
             worker_timeout: plan.failover_timeout,
             stall_timeout: plan.host_timeout,
-            expected_worker_count: plan.hosts.len().max(1),
+            join_timeout: if plan.hosts.is_empty() { Duration::ZERO } else { plan.host_timeout },
             setup_size: SETUP_SLOT_COUNT,
             first_attempt: AttemptId(u64::from_le_bytes(generate_random_bytes()?)),
         };

@@ -10,6 +10,8 @@ use crate::messages::WorkerId;
 const SLOWDOWN_FACTOR: f64 = 2.0;
 /// A duplicate precedes the waiting tasks if the original is expected to take this many times as long.
 const MIN_DUPLICATE_GAIN: f64 = 1.2;
+/// A task can also be slow on every worker.
+const MAX_RUNNING_ATTEMPT_COUNT: usize = 3;
 
 /// The number of attempts of each worker that can start another.
 type Loads = BTreeMap<WorkerId, usize>;
@@ -117,7 +119,11 @@ impl<T: Clone + PartialEq> Queue<T> {
             *time = if attempt.worker == worker { 0.0 } else { time.min(remaining_time) };
         }
         remaining_times.retain(|&task, time| {
-            self.is_open(task) && self.count_failures(task, worker) == 0 && *time > get_time_limit(task)
+            self.is_open(task)
+                && *time > get_time_limit(task)
+                && self.count_failures(task, worker) == 0
+                && self.iter_running_attempts().filter(|attempt| attempt.task == task).count()
+                    < MAX_RUNNING_ATTEMPT_COUNT
         });
         remaining_times.into_iter().max_by(|left, right| left.1.total_cmp(&right.1)).map(|(task, _)| task)
     }

@@ -63,14 +63,14 @@ struct Simulation {
 }
 
 fn create_queue(
-    worker_count: usize,
+    join_timeout: Duration,
     first_id: u64,
     tasks: impl Iterator<Item = usize>,
 ) -> (Queue<usize>, BTreeSet<TaskId>) {
     let mut queue = Queue::new(QueueOptions {
         worker_timeout: WORKER_TIMEOUT,
         stall_timeout: STALL_TIMEOUT,
-        expected_worker_count: worker_count,
+        join_timeout,
         setup_size: SETUP_SIZE,
         first_attempt: AttemptId(first_id),
     });
@@ -85,11 +85,11 @@ impl Simulation {
     fn restart_queue(&mut self) {
         self.queue_start_time = self.now;
         let tasks = Vec::from_iter(self.open_tasks.iter().map(|&task| *self.queue.get_task(task)));
-        (self.queue, self.open_tasks) = create_queue(self.workers.len(), self.random.u64(..), tasks.into_iter());
+        (self.queue, self.open_tasks) = create_queue(STALL_TIMEOUT, self.random.u64(..), tasks.into_iter());
     }
 
     fn new(seed: u64, worker_count: usize, task_count: usize) -> Simulation {
-        let (queue, open_tasks) = create_queue(worker_count, u64::MAX - 5, 0..task_count);
+        let (queue, open_tasks) = create_queue(STALL_TIMEOUT, u64::MAX - 5, 0..task_count);
         let (now, queue_start_time, workers, faulty_task, message_loss, outcomes, failures) = Default::default();
         let random = Rng::with_seed(seed);
         let mut simulation = Simulation {
@@ -179,7 +179,7 @@ impl Simulation {
         self.now
     }
 
-    /// The first worker only pauses and loses its connection, so one that can complete tasks always remains.
+    /// The first worker only pauses, for less than the stall timeout, so one that can complete tasks always remains.
     fn inject_random_failure(&mut self) {
         if self.now > Duration::from_secs(1000) || self.random.f64() > 0.02 {
             return;
@@ -187,9 +187,7 @@ impl Simulation {
         let index = self.random.usize(..self.workers.len());
         let (end_time, worker) = (self.now + Duration::from_secs(self.random.u64(1..100)), &mut self.workers[index]);
         match self.random.u8(..if index == 0 { 2 } else { 7 }) {
-            0 if end_time - worker.paused_until.min(self.now) < STALL_TIMEOUT || index > 0 => {
-                worker.paused_until = end_time
-            }
+            0 if index > 0 || self.now >= worker.paused_until + WORKER_TIMEOUT => worker.paused_until = end_time,
             0 | 1 => worker.cut_off_until = if index > 0 { end_time * 2 } else { worker.cut_off_until },
             2 => worker.speed = 0.05 + self.random.f64(),
             3 => worker.has_full_disk ^= true,
@@ -268,6 +266,18 @@ fn slow_worker_gets_no_task_that_it_would_complete_last() {
 }
 
 #[test]
+fn task_that_is_slow_everywhere_takes_only_three_workers() {
+    let mut simulation = Simulation::new(0, 16, 2);
+    simulation.run_to_end(|simulation| {
+        let processes = simulation.workers.iter_mut().flat_map(|worker| worker.table.iter_processes());
+        processes
+            .filter(|(_, process)| process.task == 1)
+            .for_each(|(_, process)| process.work -= 0.9 * STEP.as_secs_f64());
+        assert!(simulation.workers.iter_mut().flat_map(|worker| worker.table.iter_processes()).count() <= 3);
+    });
+}
+
+#[test]
 fn attempts_outlast_their_queue() {
     let mut simulation = Simulation::new(0, 8, 16);
     let end_time = simulation.run_to_end(|simulation| {
@@ -303,6 +313,7 @@ fn workers_with_full_disks_fail_no_task_while_the_only_other_one_starts_late() {
 #[test]
 fn error_of_the_only_worker_ends_its_task() {
     let mut simulation = Simulation::new(0, 1, 1);
+    (simulation.queue, simulation.open_tasks) = create_queue(Duration::ZERO, 0, 0..1);
     simulation.workers[0].has_full_disk = true;
     assert!(simulation.run_to_end(|_| ()) <= WORKER_TIMEOUT);
     assert_eq!(simulation.failures[&0], "no space left (on worker-0)");
