@@ -102,6 +102,7 @@ impl ResumeArguments {
     pub fn execute(self, directory: &RunDirectory, read_timer: ExitTimer) -> Result<Summary> {
         if slotsim_segments::is_segmented_run(directory.get_path()) {
             drop(read_timer);
+            crate::ALLOCATOR.enable_huge_pages();
             return drive_live(directory, |options| slotsim_segments::resume(directory, self.into_changes(), options));
         }
         drive_live(directory, |options| slotsim_live::resume(directory, self.into_changes(), read_timer, options))

@@ -131,6 +131,8 @@ impl RunArguments {
         };
         let parent = output.unwrap_or(Path::new("runs"));
         let (mode, duration, run): (_, _, RunFunction) = if segments {
+            // This process runs the planner's virtual engine, and no node.
+            crate::ALLOCATOR.enable_huge_pages();
             let options = SegmentOptions { slot_count: segment_slots, key_directory: keys_from };
             let prepared = slotsim_segments::PreparedRun::new(scenario.clone(), deployment, options, parent)?;
             (

@@ -237,8 +237,7 @@ impl Coordinator<'_> {
 
     /// The slot of the notification counts the slots that have run, in any segment.
     fn report_progress(&mut self) {
-        let segments = self.state.segments.get_segments().iter().filter(|segment| segment.hashes.is_some());
-        let completed_count: u64 = segments.map(|segment| segment.slots.end.0 - segment.slots.start.0).sum();
+        let completed_count = self.state.segments.count_completed_slots();
         let (merge, final_slot) = (&self.merging.merge, self.recorder_options.scenario.get_final_slot());
         let slot = Slot(completed_count + self.pool.lock_queue().sum_completed_size()).min(final_slot);
         let (results, findings) = (merge.get_progress(), Box::new(merge.get_findings()));

@@ -55,6 +55,11 @@ impl SegmentList {
         self.0.last().map_or(Slot::GENESIS, |segment| segment.slots.end)
     }
 
+    /// Returns the number of slots that have a result.
+    pub fn count_completed_slots(&self) -> u64 {
+        self.0.iter().filter(|segment| segment.hashes.is_some()).map(|it| it.slots.end.0 - it.slots.start.0).sum()
+    }
+
     pub fn add_segment(&mut self, end_slot: Slot) {
         let slots = self.get_end_slot()..end_slot;
         assert!(slots.start < slots.end, "the segment {slots:?} is empty");

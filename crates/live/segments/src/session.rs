@@ -110,11 +110,16 @@ impl Session<'_> {
         let mut failures = state.contradictions.clone();
         failures.extend(result.clone().err().filter(|error| !state.contradictions.contains(error)));
         let own_seconds = (own_times.user_ms + own_times.kernel_ms) as f64 / 1000.0;
+        let slot_count = state.segments.count_completed_slots();
         let figures = [("worker_count", json!(log.count_workers())), ("coordinator_cpu_seconds", json!(own_seconds))];
         let report = EngineReport {
             is_complete: result == Ok(true),
             wall_seconds,
-            cpu_seconds_per_slot: (log.sum_cpu_seconds() + own_seconds) / merging.merge.get_next_slot().0.max(1) as f64,
+            cpu_seconds_per_slot: if slot_count > 0 {
+                (log.sum_cpu_seconds() + own_seconds) / slot_count as f64
+            } else {
+                0.0
+            },
             modelled: ["clock", "CPU times", "disk times", "network links", "proofs"].map(String::from).into(),
             failures,
             clock: Some(plan.clock.to_string()),
