@@ -79,3 +79,22 @@ So p is the share of such blocks that are proven, with a standard error of about
 - If large payloads were late in a pilot, p is lower for them. `proving_budget.late_payloads` holds their `min_size` and `probability`.
 - p is at least 0.1% for the fastest builder, and for the others at least that times their relative speed. A block that nobody can prove is
   still built, for a bid near zero.
+
+## The cost of the pilots in short runs
+
+A sweep of `real-time-prover` with 100 slots spent 65% of its time in pilots, and a run with slots of 2 s had 1,135 slots of pilots for 80 of its own.
+
+| Option | Result |
+|---|---|
+| **Share equal pilots among the runs of a process** | Chosen. The key is the hash of the pilot's settings, from which the workload and the economics are now removed. A run has the same result with and without the cache. |
+| Share them among seeds | Not built. The seed places the builders, whose region changes the budget, and a run of a sweep would differ from the same run alone. |
+| **Run the groups of builders in parallel** | Chosen. Each group runs in advance and fills the cache, and the sequential calibration then reads it. So the threads cannot change a result. |
+| Split one pilot into parallel parts | Not built. Each part would start at slot 1 with the same proposers and winners, and would lose the backlog that the payload sample measures. |
+| Estimate the budget from arrival times | Not built. It would need about a third of the slots, but the rule that turns arrivals into an outcome depends on the voting rule and the strategy. |
+| **No pilot for `naive` builders** | Chosen. They never read the result. |
+| **Omit the last pilot if its error cannot matter** | Chosen. It ends once the error shifts the expected number of proven blocks by less than that number's standard deviation between runs. Groups that may share an estimate need three errors to be that small. |
+
+Our first version of the last option trusted the deviation that 32 trials show. With proofs of 1 MB only two or three of them lie near the budget, so it
+was often zero, and three tests found chances that were 23 to 46 points too low. The error now assumes a deviation of at least a fifth of the delivery time.
+
+PILOTRESULTS

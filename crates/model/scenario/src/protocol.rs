@@ -22,6 +22,7 @@ const MAX_PAYLOAD_SIZE: Size = Size(16_000_000);
 
 const MAX_PEER_COUNT: u32 = 256;
 const MAX_TRANSACTION_RATE: f64 = 1e6;
+const DEFAULT_COMMITTEE_SIZE: u32 = 512;
 const DEFAULT_SAMPLE_COUNT: u32 = 16;
 
 /// Returns the protocol parameters. The caller sets `chain_id` and `placements`.
@@ -50,8 +51,9 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     find_name("protocol.voting_rule", "voting rule", &protocol.voting_rule, voting_rules)?;
     let rule = &mut config.voting_rule;
     rule.name.clone_from(&protocol.voting_rule);
-    let committee_size = protocol.committee_size.unwrap_or(rule.committee_size);
-    rule.committee_size = check_range("protocol.committee_size", committee_size, 1..=validator_count)?;
+    let committee_size =
+        protocol.committee_size.unwrap_or(settings.select_default(7, DEFAULT_COMMITTEE_SIZE, rule.committee_size));
+    rule.committee_size = check_range("protocol.committee_size", committee_size, 1..=MAX_VALIDATOR_COUNT)?;
     let threshold = protocol.committee_threshold.unwrap_or(committee_size / 2 + 1);
     rule.committee_threshold = check_range("protocol.committee_threshold", threshold, 1..=committee_size)?;
     let list_parameters =

@@ -178,9 +178,9 @@ define_table! {
         coding_rate: Option<CodingRate> = None,
         /// The coded shards that each validator holds. Default: 1.
         custody_count: Option<u32> = None,
-        /// Members of the `committee` rule's committee. Default: 512, or every validator if fewer.
+        /// The seats of the `committee` rule, which are drawn by stake with replacement. Default: 512.
         committee_size: Option<u32> = None,
-        /// The `timely` members that make a block `proven` under `committee`. Default: more than half.
+        /// The `timely` seats that make a block `proven` under `committee`. Default: more than half.
         committee_threshold: Option<u32> = None,
         /// Relays per group of validators that a broadcast starts with. Each also aggregates attestations.
         relay_count: u32 = 1,

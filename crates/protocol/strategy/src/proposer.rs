@@ -1,6 +1,9 @@
 //! The arguments and results of a proposer's decisions.
 
-use slotsim_spec::{views::Arrivals, voting::VotingRule};
+use slotsim_spec::{
+    views::Arrivals,
+    voting::{Ballot, VotingRule},
+};
 use slotsim_types::{
     Aggregate, Bitmap, BlockRef, BlsSignature, Config, Header, Nanos, NodeId, NodeTime, Slot, Statement, StatementKind,
     View,
@@ -43,6 +46,15 @@ pub struct ParentStatus<'a> {
 impl ParentStatus<'_> {
     pub fn has_evidence(&self) -> bool {
         self.has_timely_evidence || self.has_late_evidence
+    }
+
+    /// Returns the view that the proposer follows without evidence. That is its own, unless an observer was `timely` and the
+    /// rule lets `late` validators follow a `proven` block, because the `timely` ones would refuse `noop`.
+    pub fn get_default_view(&self) -> View {
+        let (config, arrivals, is_next_slot) = (self.config, self.arrivals, self.block.slot + 1 == self.slot);
+        let ballot = Ballot { config, arrivals, claimed_view: View::Timely, own_view: View::Late, is_next_slot };
+        let keeps_payload = is_next_slot && !self.timely_observers.is_empty() && self.rule.accepts_outcome(ballot);
+        if keeps_payload { View::Timely } else { self.own_view }
     }
 
     /// Returns whether the proposer had the payload, or its samples, one delay bound before the deadline.

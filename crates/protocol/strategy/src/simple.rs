@@ -37,7 +37,7 @@ fn get_support(parent: &ParentStatus, bid: &BidStatus) -> Support {
         View::Late if bid.evidence.is_some() || parent.has_late_evidence || parent.block.slot == Slot::GENESIS => {
             Support::LateEvidence
         }
-        view if view == parent.own_view => Support::OwnView,
+        view if view == parent.get_default_view() => Support::OwnView,
         _ => Support::None,
     }
 }

@@ -123,6 +123,11 @@ impl Stakes {
         Stakes { first_units, first_shards, nominal_shard_count, median_stake, median_shard_count }
     }
 
+    /// Returns whether both share their memory. Unlike a comparison, it takes constant time.
+    pub fn is_clone_of(&self, other: &Stakes) -> bool {
+        Arc::ptr_eq(&self.first_units, &other.first_units)
+    }
+
     #[inline]
     pub fn get_total(&self) -> Stake {
         self.first_units[self.first_units.len() - 1]

@@ -120,8 +120,8 @@ mod tests {
             assert!(is_excused(7, 6, kind, "0-1", "5"));
             assert!(!is_excused(7, 5, kind, "0-1", "5"));
             assert!(!is_excused(7, 6, kind, "0-1", "6-9"));
-            let members = (0..7).filter(|index| is_excused(2, 2, kind, &format!("{index}-{index}"), "5"));
-            assert_eq!(members.count(), 2);
+            let members = (0..7).filter(|index| is_excused(1, 1, kind, &format!("{index}-{index}"), "5"));
+            assert_eq!(members.count(), 1);
         }
         assert!(!is_excused(7, 6, "invalid-signature", "0-1", "5"));
     }

@@ -5,9 +5,11 @@ use slotsim_gossip::{Overlay, PayloadGossip};
 use slotsim_results::RowOutcome;
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_spec::{ProposerRules, draws, voting};
-use slotsim_types::{Bitmap, Config, Context, Digest, GossipMode, NodeId, Output, Permutation, Slot};
+use slotsim_types::{
+    Aggregate, Bitmap, BlockRef, Config, Context, Digest, GossipMode, NodeId, Output, Permutation, Slot,
+};
 use slotsim_virtual::{RunOptions, run_in_memory};
-use statrs::distribution::{Binomial, ChiSquared, ContinuousCDF, DiscreteCDF};
+use statrs::distribution::{Binomial, ChiSquared, ContinuousCDF, Discrete, DiscreteCDF};
 use statrs::function::factorial::ln_binomial;
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -126,19 +128,30 @@ fn items_at_related_indices_are_independent() {
 }
 
 #[test]
-fn committee_is_a_uniform_sample() {
+fn committee_is_a_uniform_sample_with_replacement() {
     let rule = voting::find_rule("committee").unwrap();
     for (node_count, divisor) in NODE_COUNTS.into_iter().flat_map(|node_count| [(node_count, 2), (node_count, 8)]) {
-        let mut config = Config::new_uniform(node_count, 1);
-        config.voting_rule.committee_size = node_count / divisor;
+        let (mut config, size) = (Config::new_uniform(node_count, 1), node_count / divisor);
+        config.voting_rule.committee_size = size;
+        // Given their number, the members are a sample without replacement.
         let list_members =
             |slot| config.iter_validators().filter(|&node| rule.is_observer(&config, Slot(slot), node)).collect();
         assert_uniform_samples("committee", node_count, &(0..DRAW_COUNT).map(list_members).collect::<Vec<_>>());
+
+        let mut observed_counts = vec![0.0; size as usize + 1];
+        for slot in (0..DRAW_COUNT).map(Slot) {
+            let claim = Aggregate::new_genesis_certificate(BlockRef { slot, ..BlockRef::default() });
+            let claim = Aggregate { signers: (0..node_count / 3).map(NodeId).collect(), ..claim };
+            observed_counts[rule.count_observers(&config, &claim) as usize] += 1.0;
+        }
+        let seats = Binomial::new(f64::from(node_count / 3) / f64::from(node_count), size.into()).unwrap();
+        let expected_counts = Vec::from_iter((0..=size).map(|count| DRAW_COUNT as f64 * seats.pmf(count.into())));
+        assert_frequencies(&format!("seats of a third of {node_count} nodes"), &observed_counts, &expected_counts);
     }
 }
 
 #[test]
-fn false_observers_capture_committees_with_the_hypergeometric_tail() {
+fn false_observers_capture_committees_with_the_binomial_tail() {
     for (node_count, size, slot_count) in [(128, 64, 100), (64, 9, 600), (61, 9, 600), (60, 9, 600)] {
         let faulty_count = node_count * 3 / 10;
         let scenario = parse_scenario(&format!(
@@ -148,12 +161,33 @@ fn false_observers_capture_committees_with_the_hypergeometric_tail() {
         ));
         let rows = run_in_memory(&scenario, RunOptions::default()).unwrap().rows;
         let noop_count = rows.iter().filter(|row| row.outcome == RowOutcome::Noop).count() as u64;
-        let capturing_overlaps = size - size / 2..=size;
-        let masses =
-            capturing_overlaps.map(|overlap| compute_hypergeometric_mass(node_count, faulty_count, size, overlap));
-        let expected = Binomial::new(masses.sum(), slot_count).unwrap();
+        let faulty_seats = Binomial::new(f64::from(faulty_count) / f64::from(node_count), size).unwrap();
+        let expected = Binomial::new(faulty_seats.sf(size / 2), slot_count).unwrap();
         let upper_tail = noop_count.checked_sub(1).map_or(1.0, |count| expected.sf(count));
         assert!(expected.cdf(noop_count).min(upper_tail) > 1e-3, "{noop_count} no-ops of {node_count}: {expected:?}");
+    }
+}
+
+/// Half of the validators get the proof in time, so the four seats are often tied.
+#[test]
+fn block_is_a_noop_exactly_if_most_seats_are_late() {
+    for strategy in ["adaptive", "simple"] {
+        let scenario = parse_scenario(&format!(
+            "slots = 80\nvalidators.count = 16\nbuilders.count = 2\npayload.size = '1kB'
+             protocol = {{ voting_rule = 'committee', committee_size = 4, strategy = '{strategy}' }}
+             faults = [{{ kind = 'split-view', slots = 2, every = 2, recipients = '0-7' }}]"
+        ));
+        let (rule, config) = (voting::find_rule("committee").unwrap(), scenario.create_config(Default::default()));
+        let mut tie_count = 0;
+        for row in run_in_memory(&scenario, RunOptions::default()).unwrap().rows {
+            let claim = Aggregate::new_genesis_certificate(BlockRef { slot: Slot(row.slot), ..BlockRef::default() });
+            let late_validators = (8..16).filter(|_| row.slot % 2 == 0).map(NodeId).collect();
+            let late_seat_count = rule.count_observers(&config, &Aggregate { signers: late_validators, ..claim });
+            tie_count += usize::from(late_seat_count == 2);
+            let expected = if late_seat_count > 2 { RowOutcome::Noop } else { RowOutcome::Proven };
+            assert_eq!(row.outcome, expected, "slot {} under {strategy} has {late_seat_count} late seats", row.slot);
+        }
+        assert!(tie_count >= 8, "{tie_count} ties");
     }
 }
 

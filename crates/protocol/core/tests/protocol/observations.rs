@@ -32,7 +32,9 @@ fn slot_without_faults_costs_the_documented_signatures_and_flushes() {
         ("committee", ObservationMode::OnDemand, [3, 2]),
     ] {
         let config = Config::new_uniform(12, 3);
-        let voting_rule = VotingRuleConfig { name: name.into(), ..config.voting_rule };
+        // With so many seats, every validator has one.
+        let voting_rule =
+            VotingRuleConfig { name: name.into(), committee_size: 512, committee_threshold: 257, ..config.voting_rule };
         let mut cluster = create_configured_cluster(Config { voting_rule, observation_mode, ..config });
         let [before, after] = [3, 13].map(|slot| {
             cluster.run_until_slot(slot);

@@ -162,7 +162,7 @@ mod tests {
             ("view-merge", [false, false, false, false]),
             ("view-merge-unsigned", [true, false, true, true]),
             ("frozen-only", [false, false, true, true]),
-            ("committee", [false, false, true, true]),
+            ("committee", [true, false, true, true]),
         ] {
             let rule = find_rule(name).unwrap();
             let accepts = |(claimed_view, own_view, is_next_slot)| {
@@ -184,11 +184,27 @@ mod tests {
     }
 
     #[test]
-    fn committee_has_the_configured_size_and_changes_by_slot() {
+    fn committee_has_the_configured_seats_and_changes_by_slot() {
         let (rule, config) = (find_rule("committee").unwrap(), Config::new_uniform(1000, 1));
+        let count_seats = |slot| {
+            let claim = Aggregate::new_genesis_certificate(BlockRef { slot, ..BlockRef::default() });
+            rule.count_observers(&config, &Aggregate { signers: config.iter_validators().collect(), ..claim })
+        };
         let list_members =
             |slot| config.iter_validators().filter(|&node| rule.is_observer(&config, slot, node)).collect::<Vec<_>>();
-        assert!((1..50).all(|slot| list_members(Slot(slot)).len() == 512));
+        // 512 draws with replacement hit 401 of 1,000 validators, with a standard deviation of 7.5.
+        assert!(
+            (1..50).map(Slot).all(|slot| count_seats(slot) == 512 && (371..=431).contains(&list_members(slot).len()))
+        );
         assert_ne!(list_members(Slot(1)), list_members(Slot(2)));
+    }
+
+    #[test]
+    fn tie_of_the_committee_is_no_verdict() {
+        let (rule, mut config) = (find_rule("committee").unwrap(), Config::new_uniform(1000, 1));
+        for (size, threshold, expected) in [(512, 257, [257, 257]), (9, 5, [5, 5]), (512, 342, [342, 171])] {
+            (config.voting_rule.committee_size, config.voting_rule.committee_threshold) = (size, threshold);
+            assert_eq!([Timely, Late].map(|view| rule.get_evidence_threshold(&config, view).unwrap()), expected);
+        }
     }
 }

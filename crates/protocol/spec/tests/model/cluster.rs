@@ -486,7 +486,7 @@ fn fallback_to_noop_keeps_agreement_shards_and_the_views_of_the_next_slot() {
         let mut model = Cluster::new(rule_name, Fault::Byzantine, 4, 3, 2);
         (model.config.voting_rule.committee_size, model.config.voting_rule.committee_threshold) = (4, 3);
         model.is_allowed = match rule_name {
-            "view-merge-unsigned" => |violation, is_next_slot| {
+            "view-merge-unsigned" | "committee" => |violation, is_next_slot| {
                 violation == LateProofAccepted || (violation == TimelyProofDropped && !is_next_slot)
             },
             _ => |violation, is_next_slot| matches!(violation, LateProofAccepted | TimelyProofDropped) && !is_next_slot,

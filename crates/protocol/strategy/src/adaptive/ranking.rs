@@ -10,9 +10,9 @@ use slotsim_types::{Slot, View};
 pub enum Support {
     /// `proven`, but nobody is known to supply the data, and the voting rule may accept `noop` without evidence.
     NoDataSource,
-    /// No evidence, and the proposer's own view differs. Or a fallback to `noop` that would drop a timely proof.
+    /// No evidence, and the proposer's default view differs. Or a fallback to `noop` that would drop a timely proof.
     None,
-    /// No evidence, but the proposer's own view agrees, or the voting rule has no evidence.
+    /// No evidence, but [`ParentStatus::get_default_view`] agrees, or the voting rule has no evidence.
     OwnView,
     /// `timely` evidence, but the quorum needs `late` validators that may lack their shard or a large proof (A5).
     EvidenceWithoutData,
@@ -43,7 +43,7 @@ pub fn get_support(parent: &ParentStatus, bid: &BidStatus) -> Support {
         // B3: genesis has one outcome.
         View::Late if parent.block.slot == Slot::GENESIS => Support::LateEvidence,
         View::Late if bid.evidence.is_some() || parent.has_late_evidence => Support::LateEvidence,
-        view if view == parent.own_view => Support::OwnView,
+        view if view == parent.get_default_view() => Support::OwnView,
         _ => Support::None,
     }
 }
