@@ -22,6 +22,9 @@ const BACKOFF_TIMEOUT_COUNT: i64 = 3;
 /// The validators that are probed at one timeout, rounded up to an equal number in each group. They show when an outage has ended.
 const PROBE_COUNT: usize = 30;
 
+/// A validator forwards no chunk before it has the block, so under message loss the two other copies would delay the payload.
+const BACKUP_RELAY_COUNT: usize = 2;
+
 type Recipients = SmallVec<[NodeId; RELAY_GROWTH_FACTOR]>;
 
 #[derive(Clone, Copy, Saveable)]
@@ -34,10 +37,11 @@ struct GroupProgress {
 }
 
 /// What a group gets at one timeout.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Attempt {
     Relays,
-    /// Nothing, in place of relays whose answers could not arrive before the direct attempt.
+    /// Nothing, or [`BACKUP_RELAY_COUNT`] relays for a block, in place of relays whose answers could not arrive before the
+    /// direct attempt.
     SkippedRelays,
     Direct,
     /// A few members, in place of a repeated direct attempt, until the answers to the last one are due.
@@ -226,6 +230,10 @@ impl Broadcast {
             let attempt = self.choose_attempt(context.config, &progress, group.members.len());
             let recipients: Recipients = match attempt {
                 Attempt::Relays => self.choose_relays(context.config, group, &progress),
+                Attempt::SkippedRelays if self.announcement.get_block().is_some() => {
+                    let next_relay_count = BACKUP_RELAY_COUNT;
+                    self.choose_relays(context.config, group, &GroupProgress { next_relay_count, ..progress })
+                }
                 Attempt::SkippedRelays => Recipients::new(),
                 Attempt::Direct if self.is_uplink_full(context, groups, message_count) => continue,
                 Attempt::Direct => unanswered.collect(),
@@ -236,7 +244,7 @@ impl Broadcast {
             };
             message_count += recipients.len();
             for relay in recipients {
-                let is_relay = attempt == Attempt::Relays;
+                let is_relay = matches!(attempt, Attempt::Relays | Attempt::SkippedRelays);
                 let skipped = if is_relay { skipped.clone() } else { Some(groups.all_validators.clone()) };
                 context.send(relay, Message::Relay { id: self.id, announcement: self.announcement.clone(), skipped });
                 if self.addressed.insert(relay) && relay != context.node {

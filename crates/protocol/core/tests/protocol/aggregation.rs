@@ -59,10 +59,10 @@ fn delay_every_hop(cluster: &mut Cluster, delay: Nanos) -> mpsc::Receiver<(Proto
 }
 
 #[test]
-fn slow_round_trips_neither_add_relays_nor_repeat_the_direct_attempt() {
-    // A member gets one copy through a relay and one directly, and 42 members get a probe at each timeout. Beyond
+fn slow_round_trips_add_few_relays_and_seldom_repeat_the_direct_attempt() {
+    // A member gets three copies through relays and one directly, and 42 members get a probe at each timeout. Beyond
     // the bound there are no prevotes, so the direct attempt is repeated after a round trip.
-    for (delay_ms, max_copy_count) in [(90, 2 * 196 + 14 + 3 * 42), (280, 3 * 196 + 14 + 12 * 42)] {
+    for (delay_ms, max_copy_count) in [(90, 4 * 196 + 3 * 42), (280, 5 * 196 + 12 * 42)] {
         let mut cluster = create_cluster(196, 2);
         let copies = delay_every_hop(&mut cluster, delay_ms * MILLISECOND);
         cluster.run_until_slot(5);
