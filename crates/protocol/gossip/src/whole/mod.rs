@@ -196,10 +196,7 @@ impl Strategy for Whole {
             (GossipMessage::IDontWant(_), Some(Entry { state, .. })) => {
                 state.holders.retain(|&(holder, _)| holder != from);
                 state.holders.push((from, context.now));
-                // The published runs of go-libp2p have the duplicates of forwards that are not withdrawn.
-                if context.config.gossip.library != GossipsubLibrary::Go {
-                    state.queued_forwards.withdraw_forwards(from);
-                }
+                state.queued_forwards.withdraw_forwards(from);
             }
             (GossipMessage::IHave(id), Some(Entry { assembly, state, .. }))
                 if !assembly.is_complete() && state.should_request(context, from) =>
