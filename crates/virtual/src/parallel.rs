@@ -10,23 +10,16 @@ use crate::{
     governor::{ContentionMonitor, ThreadGovernor},
     queue::WindowLength,
     setup::Setup,
-    supervisor::Supervisor,
+    supervisor::{INTERRUPT_POLL_INTERVAL, Supervisor},
     worker::Worker,
 };
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, TryRecvError};
 use slotsim_results::EventCollector;
 use slotsim_types::{Nanos, Slot};
-use std::{
-    ops::ControlFlow,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{ops::ControlFlow, thread, time::Instant};
 
 /// The workers may be this many slots ahead of the checker.
 const PIPELINE_DEPTH: usize = 4;
-
-/// How often the checker looks for an interrupt while it waits for the workers.
-const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What a worker hands to the checker at the end of a slot. The checker returns it for reuse.
 struct SlotBatch {

@@ -27,10 +27,9 @@ pub fn report_slots(
     reporter.set_busy_time(worker.find_max_busy_time());
     let (read_slots, mut image) = (reporter.list_read_slots(slots.end), ClusterImage::new(placement));
     for slot in (slots.start.0..slots.end.0).map(Slot) {
-        if is_cancelled() {
+        if worker.run_slot_until(slot, &is_cancelled).is_break() {
             return Ok(None);
         }
-        worker.run_slot(slot);
         reporter.close_slot([&mut worker.engine.collector]);
         if slot + 1 < slots.end && (schedule == ReadSchedule::EachSlot || read_slots.contains(&(slot + 1))) {
             worker.fill_image(slot, &mut image.workers[0]);

@@ -44,7 +44,9 @@ pub fn run_segments<T: Send>(
         let mut dispatcher = Dispatcher::new(scope, simulator, final_pass);
         let (mut nodes, mut index, mut counts) = (nodes.map(Arc::new), 0, SegmentCounts::default());
         while index < plan.get_segment_count() && !plan.is_exhausted(counts.accepted, counts.rejected) {
-            let segment = dispatcher.wait_for_segment(index, &nodes)?;
+            let Some(segment) = dispatcher.wait_for_segment(index, &nodes)? else {
+                return Ok(SegmentOutcome { nodes: None, counts });
+            };
             if let Some(guess) = &segment.guessed_start {
                 if Some(guess) != nodes.as_deref() {
                     counts.rejected += 1;

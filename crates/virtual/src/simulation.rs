@@ -143,7 +143,7 @@ fn create_workers<'a>(
 }
 
 fn finish_run(mut supervisor: Supervisor, segment_counts: Option<SegmentCounts>) -> Result<RunOutcome> {
-    let (placement, simulated_slot_count) = (supervisor.image.placement, supervisor.next_slot.0 as f64);
+    let (placement, simulated_slot_count) = (supervisor.image.placement, supervisor.next_slot.0.max(1) as f64);
     let (Usage { event_count, wall_time, cpu_time }, worker_count) =
         (supervisor.measure_usage(), placement.workers.len());
     let mut report = EngineReport {

@@ -17,6 +17,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// How often the checker looks for an interrupt while it waits for other threads.
+pub const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 const MAX_STATUS_SLOT_COUNT: usize = 32;
 
 pub struct Supervisor<'a> {

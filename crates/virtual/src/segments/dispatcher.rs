@@ -4,8 +4,8 @@ use super::{
     forecast::Forecast,
     tasks::{FinalPass, Segment, Simulator, Start},
 };
-use crate::{archive::SharedChain, error::Result, node_states::NodeStates};
-use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
+use crate::{archive::SharedChain, error::Result, node_states::NodeStates, supervisor::INTERRUPT_POLL_INTERVAL};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, select_biased, unbounded};
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
@@ -99,7 +99,8 @@ impl<'a, T: Send + 'a> Dispatcher<'a, T> {
     }
 
     /// Returns a final pass over the segment `index`, whose true start is `nodes`. It may have begun from a wrong guess.
-    pub fn wait_for_segment(&mut self, index: usize, nodes: &Option<Arc<NodeStates>>) -> Result<Segment<T>> {
+    /// Returns `None` after an interrupt, because a segment can take minutes.
+    pub fn wait_for_segment(&mut self, index: usize, nodes: &Option<Arc<NodeStates>>) -> Result<Option<Segment<T>>> {
         self.drafts = self.drafts.split_off(&index.saturating_sub(1));
         // The first segment has no draft from which the second could start.
         if self.started == (0..0) || index == 1 {
@@ -107,17 +108,21 @@ impl<'a, T: Send + 'a> Dispatcher<'a, T> {
             self.chain = nodes.as_ref().map(|nodes| nodes.chain.clone()).unwrap_or_default();
             self.start_final_pass(Start::Known(nodes.clone()));
         }
-        loop {
+        while !(self.simulator.is_interrupted)() {
             while let Ok(report) = self.reports.try_recv() {
                 self.add_report(report)?;
             }
             self.start_tasks();
             if let Some(segment) = self.finished.remove(&index) {
                 self.started.start = index + 1;
-                return Ok(segment);
+                return Ok(Some(segment));
             }
-            self.add_report(self.reports.recv().expect("the threads outlast the dispatcher"))?;
+            match self.reports.recv_timeout(INTERRUPT_POLL_INTERVAL) {
+                Err(RecvTimeoutError::Timeout) => {}
+                report => self.add_report(report.expect("the threads outlast the dispatcher"))?,
+            }
         }
+        Ok(None)
     }
 
     /// Discards the final passes, whose chains continue a wrong guess.

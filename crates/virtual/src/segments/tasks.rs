@@ -73,10 +73,9 @@ impl<'a> Simulator<'a> {
         worker.replace_chain(forecast);
         for segment in segments {
             while slot < self.plan.get_slots(segment).end {
-                if is_cancelled() {
+                if worker.run_slot_until(slot, &is_cancelled).is_break() {
                     return;
                 }
-                worker.run_slot(slot);
                 worker.engine.collector = self.create_collector();
                 slot = slot + 1;
             }
@@ -90,7 +89,9 @@ impl<'a> Simulator<'a> {
             return None;
         }
         let mut worker = self.boot_worker(&self.draft_setup, slot - 2);
-        ((slot - 2).0..=slot.0 + 1).for_each(|slot| worker.run_slot(Slot(slot)));
+        ((slot - 2).0..=slot.0 + 1)
+            .try_for_each(|slot| worker.run_slot_until(Slot(slot), self.is_interrupted))
+            .continue_value()?;
         Some(worker.engine.chain.lock().entries.find_block(slot + 1)?.parent_proof.is_some())
     }
 

@@ -86,3 +86,15 @@ fn run_whose_states_never_converge_soon_does_without_segments() {
     // The first draft starts at time 0, and so is right.
     assert_eq!(counts, [1, 2]);
 }
+
+#[test]
+fn interrupt_before_the_first_segment_leaves_a_run_that_resumes() {
+    let budget = "economics.proving_budget={ mean = '70%', deviation = '1%' }";
+    let (parent, scenario) = (tempfile::tempdir().unwrap(), load_scenario(9600, &[budget]));
+    let directory = RunDirectory::create(Some(parent.path()), "test", ENGINE_NAME, &scenario.to_toml()).unwrap();
+    let interrupt = AtomicBool::new(true);
+    let create_options = || RunOptions { interrupt: Some(&interrupt), ..create_options(THREAD_COUNT) };
+    assert_eq!(run(&scenario, &directory, create_options()).unwrap().get_exit_status(), 3);
+    assert!(directory.read_rows().unwrap().is_empty());
+    assert_eq!(resume(&directory, create_options()).unwrap().summary.get_exit_status(), 3);
+}
