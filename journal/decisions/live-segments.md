@@ -75,6 +75,9 @@ node processes. It now has one thread if the tasks run on the same machine. `sta
 In the second run the 4 segments had 3.5 core-seconds a slot, and the directory at most 0.9 GB. The cores were 86% in user code, 14% in
 the kernel and 0.5% idle. A task took 2.2 s to derive its state, 4.4 s to start, 73 s for its slots, 4.8 s to stop and 1 s to report.
 
+The coordinator also uses the virtual engine's allocator with huge pages. A plan of 163 standard slots on one loaded core took 8.4, 7.2 and 11.3
+CPU seconds without it, and 6.5, 7.8 and 7.7 with it, alternately. The ranges overlap, so these runs do not establish the gain.
+
 ## Failures on one machine
 
 - Five workers ran 2,500 slots of 7 validators. One was killed, one paused, one cut off by a link that went down, and one had a full disk.
