@@ -196,6 +196,10 @@ impl Switch {
         self.state.lock().reports.clone()
     }
 
+    pub fn get_table(&self) -> &ClockTable {
+        &self.settings.table
+    }
+
     pub fn get_figures(&self) -> SwitchFigures {
         self.state.lock().figures
     }

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use slotsim_clock::ClockTable;
 use slotsim_console::eprintln;
 use slotsim_scenario::{FaultChange, FaultCommand, Scenario};
 use slotsim_switch::Switch;
@@ -36,7 +35,7 @@ pub struct Guide {
     switch: Arc<Switch>,
     scenario: Scenario,
     nodes: Arc<[NodeId]>,
-    deferral_table: Option<Arc<ClockTable>>,
+    allows_deferral: bool,
     command_count: usize,
     /// The last one that the watermark has passed, and the later ones. Only the current thread has a handle.
     states: Arc<Mutex<Vec<GuideState>>>,
@@ -46,17 +45,18 @@ pub struct Guide {
 impl Guide {
     /// Predicts for `nodes` from `state`, or else from time 0. It follows a rewind of the clock to a later time.
     ///
-    /// `deferral_table` gets the slots in which the run rejects no signature. No fault command may follow then.
+    /// With `allows_deferral`, the clock's table gets the slots in which the run rejects no signature. No fault command may follow
+    /// then. The run ends at the table's save time.
     pub fn start(
         switch: Arc<Switch>,
         (scenario, commands): (&Scenario, &[FaultCommand]),
         nodes: Arc<[NodeId]>,
         state: Option<GuideState>,
-        deferral_table: Option<Arc<ClockTable>>,
+        allows_deferral: bool,
     ) -> Guide {
         let id = switch.update_scheduler(|scheduler| scheduler.enable_guide(scenario.get_settings().timing.slot.0));
         let (scenario, (states, guard)) = (scenario.clone(), Default::default());
-        let mut guide = Guide { switch, scenario, nodes, deferral_table, command_count: 0, states, guard };
+        let mut guide = Guide { switch, scenario, nodes, allows_deferral, command_count: 0, states, guard };
         guide.spawn_thread(id, commands, Vec::from_iter(state));
         guide
     }
@@ -83,7 +83,7 @@ impl Guide {
             switch,
             nodes,
             states,
-            deferral_table: self.deferral_table.clone(),
+            allows_deferral: self.allows_deferral,
             token: self.guard.create_token(),
         };
         let (scenario, commands) = (self.scenario.clone(), commands.to_vec());
@@ -101,7 +101,7 @@ struct Predictor {
     switch: Arc<Switch>,
     nodes: Arc<[NodeId]>,
     states: Arc<Mutex<Vec<GuideState>>>,
-    deferral_table: Option<Arc<ClockTable>>,
+    allows_deferral: bool,
     token: CancellationToken,
 }
 
@@ -121,7 +121,8 @@ impl Predictor {
     }
 
     fn handle_slot(&self, run: &mut GuidingRun, slot_duration: Nanos) -> ControlFlow<()> {
-        if let Some(table) = self.deferral_table.as_ref().filter(|_| !run.take_rejection_flag()) {
+        let table = self.switch.get_table();
+        if self.allows_deferral && !run.take_rejection_flag() {
             table.allow_deferral(run.next_slot - 1);
         }
         let get_times = |&node: &NodeId| (node, &run.get_order(node).arrivals[..], &run.get_order(node).send_times[..]);
@@ -135,7 +136,7 @@ impl Predictor {
             let obsolete_count = states.iter().rposition(|state| state.reached_time < watermark).unwrap_or(0);
             states.drain(..obsolete_count);
         }
-        while !self.token.is_cancelled() {
+        while !self.token.is_cancelled() && end_time != table.get_save_time() {
             if end_time < get_watermark() + MAX_LEAD_SLOT_COUNT * slot_duration {
                 return ControlFlow::Continue(());
             }

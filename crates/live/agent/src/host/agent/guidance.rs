@@ -15,7 +15,7 @@ impl Agent {
         let is_guided = self.plan.schedule == Schedule::Guided && lineage.is_predictable();
         self.guide = self.context.clock.as_ref().filter(|_| is_guided).map(|clock| {
             let (inputs, nodes) = ((&self.scenario, &self.plan.fault_commands[..]), self.nodes.keys().copied());
-            Guide::start(clock.switch.clone(), inputs, nodes.collect(), state, None)
+            Guide::start(clock.switch.clone(), inputs, nodes.collect(), state, false)
         });
     }
 

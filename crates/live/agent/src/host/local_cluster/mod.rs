@@ -171,11 +171,11 @@ impl LocalCluster {
     ///
     /// The nodes then verify signatures in batches, so nothing counts before they have been saved at the end slot.
     pub fn start_guide(&mut self, state: Option<GuideState>) {
-        let ClusterContext { config, switch, table, .. } = &*self.context;
+        let ClusterContext { config, switch, .. } = &*self.context;
         let slot_count = (self.end_slot.0 - self.start_slot.0) as usize;
-        let is_deferred = slot_count * MAX_GROUPS_PER_SLOT >= config.list_validator_groups().len();
-        let (nodes, table) = (iter_nodes(config).collect(), is_deferred.then(|| table.clone()));
-        self.guide = Some(Guide::start(switch.clone(), (&self.scenario, &[]), nodes, state, table));
+        let allows_deferral = slot_count * MAX_GROUPS_PER_SLOT >= config.list_validator_groups().len();
+        let nodes = iter_nodes(config).collect();
+        self.guide = Some(Guide::start(switch.clone(), (&self.scenario, &[]), nodes, state, allows_deferral));
     }
 
     /// Returns a state of the guiding run from which a cluster at the end slot can start.
