@@ -72,8 +72,10 @@ faults = [
 ]"#;
     let workspace = Workspace::new(44, settings);
     let run = workspace.spawn("run small.toml --output out --set timing.slot=120ms");
-    run.hold_clock_at(32);
-    workspace.wait_for_saved_slot(0, 22);
+    run.hold_clock_at(24);
+    // Damage to a shard that has had no audit must cause a replay. The check of slot 23 completes the row of slot 19.
+    let count_lines = || fs::read_to_string(workspace.get_path("out/slots.csv")).unwrap_or_default().lines().count();
+    wait_until("every archived shard is audited", || count_lines() > 19);
     for index in 0..4 {
         for (path, bytes) in read_files(&workspace.get_path(&format!("out/nodes/validator-{index}/data"))) {
             let name = path.file_name().unwrap().to_str().unwrap();
