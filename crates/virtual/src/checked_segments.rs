@@ -20,8 +20,9 @@ pub fn check_segments<'a>(
     let is_interrupted = || interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed));
     let simulator = Simulator::new(supervisor.setup, plan, &is_interrupted);
     let final_pass: &FinalPass<_> = &|Simulator { setup, plan, .. }, worker, slots, is_cancelled| {
-        let report = report_slots(setup, &plan.placement, worker, slots, ReadSchedule::EachSlot, is_cancelled)?;
-        Ok(report.map(|report| (report, find_audit_start(setup, worker), worker.event_count)))
+        let start = find_audit_start(setup, worker);
+        let report = report_slots(setup, &plan.placement, worker, slots, start, ReadSchedule::EachSlot, is_cancelled)?;
+        Ok(report.map(|(report, _)| (report, find_audit_start(setup, worker), worker.event_count)))
     };
     run_segments(&simulator, nodes, final_pass, |index, (report, audit_start, event_count), end| {
         supervisor.replace_workers(&plan.placement);

@@ -5,7 +5,9 @@ use crate::{
     clocks::ClockHistory,
 };
 use slotsim_link::{NetworkEffect, NetworkRule};
-use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, Scenario, SharedFaultSchedule};
+use slotsim_scenario::{
+    DiskMode, FaultKind, FaultSchedule, NodeAction, NodeActionCursor, Scenario, SharedFaultSchedule,
+};
 use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, ProtocolTime, Slot};
 use std::{
@@ -149,6 +151,16 @@ impl ScheduleReader {
             slots.entry(self.config.get_slot_at(timed.time)).or_default().insert(timed.node);
         }
         slots
+    }
+
+    /// Returns the slots after the described batches, up to `last_slot`, in which a crash discards unsynced writes.
+    pub fn list_write_loss_slots(&self, last_slot: Slot) -> BTreeSet<Slot> {
+        let (schedule, mut cursor) = (self.faults.load(), self.node_actions.clone());
+        let crashes = cursor.take_actions(self.config.get_slot_start(last_slot + 1) - 1).filter(|timed| {
+            timed.action == NodeAction::Crash
+                && schedule.find_crash_mode(timed.node, timed.time) != Some(DiskMode::Keep)
+        });
+        crashes.map(|timed| self.config.get_slot_at(timed.time)).collect()
     }
 
     /// Advances past a `batch` that an earlier process has described. It appends to `offset_changes`.

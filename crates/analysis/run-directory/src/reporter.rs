@@ -83,15 +83,18 @@ impl Reporter {
         self.observer.get_saved_slot()
     }
 
-    /// Returns the open slots below `end_slot` at whose start the stores must be read: each in which a fault damages a disk, and each
-    /// before which the run can end. The repair of such a disk includes its shard of a snapshot, which only reads show, so under a
-    /// retention limit the slots up to the second next snapshot follow.
+    /// Returns the open slots below `end_slot` at whose start the stores must be read: each in which a fault damages a disk or
+    /// discards unsynced writes, and each before which the run can end. The repair of a damaged disk includes its shard of a snapshot,
+    /// which only reads show, so under a retention limit the slots up to the second next snapshot follow.
     pub fn list_read_slots(&self, end_slot: Slot) -> Vec<Slot> {
         let RecorderOptions { scenario, config, faults, .. } = &self.options;
         let damage_slots = ScheduleReader::new(scenario, config, faults).list_disk_damage_slots(end_slot - 1);
+        let write_loss_slots = self.schedule.list_write_loss_slots(end_slot - 1);
         let repair_slot_count = config.custody_retention_slots.map_or(0, |_| 2 * config.get_snapshot_interval());
         let is_read_slot = |&slot: &Slot| {
-            damage_slots.range(slot - repair_slot_count..=slot).next().is_some() || slot > scenario.get_final_slot()
+            damage_slots.range(slot - repair_slot_count..=slot).next().is_some()
+                || write_loss_slots.contains(&slot)
+                || slot > scenario.get_final_slot()
         };
         let first_slot = self.pending.get_first_open_slot().max(self.first_slot + 1);
         (first_slot.0..end_slot.0).map(Slot).filter(is_read_slot).collect()

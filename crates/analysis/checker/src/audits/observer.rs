@@ -41,6 +41,8 @@ pub struct DiskObserver {
     savers: BTreeMap<Slot, Bitmap>,
     /// The honest `savers` at the end of each batch since the latest reads.
     chain_sources: Vec<(Slot, BTreeMap<Slot, Bitmap>)>,
+    /// The nodes that have stopped in those batches.
+    stopped_nodes: Bitmap,
     /// The validators that have written a shard which no read has covered.
     writers: BTreeMap<PayloadId, Bitmap>,
     /// `writers` may lack the writes that preceded the first batch, which concern payloads below this slot.
@@ -73,6 +75,7 @@ impl DiskObserver {
             next_slot: first_slot,
             savers: BTreeMap::new(),
             chain_sources: Vec::new(),
+            stopped_nodes: Bitmap::default(),
             writers: BTreeMap::new(),
             first_logged_slot: first_slot + 1,
             recent_payloads: Vec::new(),
@@ -130,6 +133,7 @@ impl DiskObserver {
             !nodes.is_empty()
         });
         self.saved_slot = sources.keys().copied().fold(self.saved_slot, Slot::max);
+        self.stopped_nodes.union_with(&batch.list_reporters(|action| *action == Action::Down));
         self.chain_sources.push((batch.slot, sources));
         self.next_slot = batch.slot + 1;
     }
@@ -163,10 +167,18 @@ impl DiskObserver {
                 ShardRead { payload, holders: audit.filter_working_set_holders(&writers, payload), writers }
             });
         let writes = Vec::from_iter(writes);
+        let stopped_nodes = std::mem::take(&mut self.stopped_nodes);
         for (batch_slot, sources) in std::mem::take(&mut self.chain_sources) {
-            for (node, saved_slot) in self.select_chain_sources(batch_slot, &sources) {
+            let sources = self.select_chain_sources(batch_slot, &sources);
+            // A busy node reports a commit over several slots, so a read may have to pass its report to reach a certificate. One
+            // that has lost the commit in a crash has such a certificate only from a later slot.
+            let running_sources = sources.iter().filter(|(node, _)| !stopped_nodes.contains(*node));
+            let attempts = sources.iter().map(|it| (*it, false)).chain(running_sources.map(|it| (*it, true)));
+            for ((node, saved_slot), may_pass) in attempts {
+                let has_passed = |read: &ChainRead| read.blocks.last().is_some_and(|block| block.slot > saved_slot + 1);
                 while self.tip.slot <= saved_slot
                     && let Some(read) = self.read_chain(audit, batch_slot, node, saved_slot)
+                    && has_passed(&read) == may_pass
                 {
                     // The checker reports blocks that do not extend the chain as a fork.
                     let is_linked = self.append_blocks(&read, &mut payloads);

@@ -199,8 +199,8 @@ fn payload_must_be_audited_on_the_state_of_the_chain() {
 #[test]
 fn stores_must_be_read_before_a_disk_loss() {
     let join_windows = |report: &mut Report| {
-        let Window { batches, reads } = report.windows.remove(1);
-        let first = &mut report.windows[0];
+        let Window { batches, reads } = report.windows.pop().unwrap();
+        let first = report.windows.last_mut().unwrap();
         first.batches.extend(batches);
         first.reads.chains.extend(reads.chains);
         first.reads.payloads.extend(reads.payloads);
