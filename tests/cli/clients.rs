@@ -165,9 +165,14 @@ fn downloads_and_transfers_change_no_model_column() {
 
 #[test]
 fn payloads_with_transfers_and_a_snapshot_survive_the_loss_of_every_store() {
-    // The empty disks make the nodes read the regenerated chain, shards and snapshot.
+    // Each later state depends on the payloads of the rewritten bids. The empty disks make the nodes
+    // read the regenerated chain, shards and snapshot.
     let settings = r#"protocol.custody_retention_slots = 32
-faults = [{ kind = "crash", validators = "5-6", builders = "0-1", slots = "170-171", disk = "empty" }]"#;
+faults = [
+    { kind = "withhold-proof", slots = "3-6", every = 10, until = 130 },
+    { kind = "omit-proof", builders = "0", slots = "60-130" },
+    { kind = "crash", validators = "5-6", builders = "0-1", slots = "170-171", disk = "empty" },
+]"#;
     let workspace = Workspace::new(185, settings);
     let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS} --checkpoint-interval 100ms"));
     // Under this retention, the second checkpoint begins by slot 160.
