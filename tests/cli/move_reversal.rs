@@ -98,6 +98,10 @@ fn admission_preserves_the_flush_position_of_an_absent_store() {
 fn check_rebuild_after_restart(is_store_deleted: bool, is_journal_kept: bool) {
     let (workspace, _ports, run, _hosts) = start_run("");
     let joined_host = spawn_joining_host(&workspace, "out/bundle.json", 4);
+    wait_until("the last step of the join has begun", || {
+        let endpoints = workspace.read_endpoints();
+        endpoints.iter().filter(|it| it.data_directory.to_string_lossy().contains("host-2/")).count() == 3
+    });
     wait_for_hosts(&workspace, &[0, 1, 2]);
     let (endpoints, generation) = (workspace.read_endpoints(), workspace.read_generation());
     let stores = endpoints.iter().map(|it| workspace.get_path("").join(&it.data_directory));

@@ -102,6 +102,21 @@ faults = [
 }
 
 #[test]
+fn shard_that_is_lost_before_its_first_audit_is_replayed_and_named_as_an_unplanned_failure() {
+    let workspace = Workspace::new(14, "");
+    let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS} --checkpoint-interval 1h"));
+    run.hold_clock_at(5);
+    workspace.wait_for_saved_slot(1, 3);
+    // The node writes its next shard to the renamed file.
+    fs::rename(workspace.get_path("out/nodes/validator-1/data/shards-0000000000"), workspace.get_path("shards"))
+        .unwrap();
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
+    assert_eq!(BTreeSet::from_iter(list_failed_nodes(&workspace, FailureKind::StoreDamage).concat()), [1].into());
+    assert_eq!(workspace.read_generation(), 2);
+    workspace.assert_promises_hold(&workspace.execute("check out"));
+}
+
+#[test]
 fn corrupt_catalog_enters_no_checkpoint() {
     let workspace = Workspace::new(SLOT_COUNT, "");
     let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS} --checkpoint-interval 100ms"));

@@ -21,7 +21,7 @@ use slotsim_control::stopwatch::Stopwatch;
 use slotsim_node::Genesis;
 use slotsim_preflight::raise_soft_limits;
 use slotsim_replication::LOG_FILE_NAME;
-use slotsim_results::{EngineReport, Recorder, RunDirectory, RunState, Summary};
+use slotsim_results::{EngineReport, FailureKind, Measurement, Recorder, RunDirectory, RunState, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::HostIndex;
 use slotsim_types::{AtomicProtocolTime, ProtocolTime, SECOND};
@@ -428,6 +428,11 @@ impl Coordinator<'_> {
                     for reaction in monitor.watch_hosts(&*hosts.hosts, &hosts.states, &current_plan) {
                         match reaction {
                             Reaction::Notify(notification) => notify(notification),
+                            // No other entry names the damage that has caused a replay.
+                            Reaction::Record(
+                                time,
+                                damage @ Measurement::UnplannedFailure { kind: FailureKind::StoreDamage, .. },
+                            ) => _ = measurement_sender.send((time, damage)),
                             // A wait that a replay ends is listed as the failure that has caused the replay.
                             Reaction::Record(..) if gate.get_open_generation().is_none() => {}
                             Reaction::Record(time, measurement) => {
