@@ -121,7 +121,7 @@ fn later_version_with_valid_frames_is_refused_and_unchanged() {
     let path = directory.path().join("events");
     append_frames(&path, &[create_entry(0)]);
     let mut bytes = fs::read(&path).unwrap();
-    bytes[7] = 11;
+    bytes[7] = 13;
     fs::write(&path, &bytes).unwrap();
     assert!(matches!(EventLogWriter::open(&path), Err(EventLogError::UnknownFormat { .. })));
     assert_eq!(fs::read(&path).unwrap(), bytes);
