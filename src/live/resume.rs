@@ -41,7 +41,7 @@ struct ClusterArguments {
     #[arg(long, conflicts_with_all = ["launcher", "ssh", "host_directory"])]
     no_launcher: bool,
     /// The first port on each host
-    #[arg(long, value_name = "PORT")]
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     first_port: Option<u16>,
     /// Where the hosts that the launcher starts have their data
     #[arg(long, value_name = "DIR")]

@@ -79,7 +79,7 @@ struct ClusterArguments {
     #[arg(long, requires = "hosts", group = "launch_method")]
     ssh: bool,
     /// The first port on each host. A host takes one, and each of its nodes two. With --segments, the only port, on this machine
-    #[arg(long, value_name = "PORT", default_value_t = 10_240, requires = "hosts")]
+    #[arg(long, value_name = "PORT", default_value_t = 10_240, requires = "hosts", value_parser = clap::value_parser!(u16).range(1..))]
     first_port: u16,
     /// Where the hosts that --launcher or --ssh starts keep their data, such as a local scratch disk [default: host-data/ in the
     /// run directory; with --segments, their temporary directory]

@@ -47,6 +47,14 @@ fn shard_that_is_missing_twice_is_a_violation() {
 }
 
 #[test]
+fn shard_that_fails_its_checksum_in_every_attempt_stops_the_run_without_a_violation() {
+    let workspace = Workspace::new(4, "");
+    let output = run_with_defect(&workspace, "checksums 0-6 validator-2");
+    assert_output(&output, 3, "slots 0-6 fail on every worker: the disk has corrupted the shard of slot");
+    assert_eq!(read_summary(&workspace, "out").promises.availability.violation_count, 0);
+}
+
+#[test]
 fn result_of_another_task_is_refused_and_resume_repeats_only_the_missing_task() {
     let workspace = Workspace::new(12, "");
     let output = run_with_defect(&workspace, "slots 8-14 2");

@@ -90,6 +90,27 @@ fn resume_computes_damaged_results_and_plans_again() {
 }
 
 #[test]
+fn resume_plans_a_damaged_execution_state_again_and_names_a_missing_segments_json() {
+    let workspace = Workspace::new(84, "");
+    let run = workspace.spawn("run small.toml --output out --segments --segment-slots 80");
+    wait_until("the first segment has a result", || list_first_slots(&workspace, "completed") == [0]);
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "");
+    let (path, backup_path) = (workspace.get_path("out/segments.json"), workspace.get_path("segments.json"));
+    fs::rename(&path, &backup_path).unwrap();
+    let output_without_file = workspace.execute("resume out");
+    fs::rename(backup_path, path).unwrap();
+
+    let path = workspace.get_path("out/segments/state-64");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[0] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_eq!(assert_equals_virtual_run(&workspace, &workspace.execute("resume out")).rejected_count, 0);
+    assert_eq!(list_first_slots(&workspace, "failed"), [0; 0]);
+    assert_output(&output_without_file, 2, "segments.json does not exist");
+}
+
+#[test]
 fn another_build_refuses_to_resume_and_names_the_build_that_can() {
     let workspace = Workspace::new(4, "");
     let run = workspace.spawn(RUN);

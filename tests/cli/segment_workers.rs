@@ -4,7 +4,7 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -57,9 +57,9 @@ fn write_script(workspace: &Workspace, name: &str, text: &str) {
 }
 
 #[test]
-fn workers_join_leave_vanish_and_outlast_a_killed_coordinator() {
+fn workers_join_leave_vanish_and_outlast_an_interrupted_or_killed_coordinator() {
     let (workspace, (options, _ports)) = (Workspace::new(12, ""), create_options(1));
-    let run = spawn_coordinator(&workspace, &format!("{RUN} {options} --failover-timeout 3s"));
+    let mut run = spawn_coordinator(&workspace, &format!("{RUN} {options} --failover-timeout 3s"));
     let wait_for_task = || {
         wait_until("only the last task runs", || {
             !list_first_slots(&workspace, "completed").is_empty() && list_pids(&workspace, "node-template").len() == 10
@@ -75,11 +75,13 @@ fn workers_join_leave_vanish_and_outlast_a_killed_coordinator() {
     let worker = spawn_worker(&workspace, "=last");
     wait_for_task();
     let node_pids = list_pids(&workspace, "node-template");
-    run.send_signal(Signal::SIGKILL);
-    run.wait_for_output();
-    let run = workspace.spawn("resume out");
-    workspace.wait_for_saved_slot(0, 1);
-    assert_eq!(list_pids(&workspace, "node-template"), node_pids);
+    for signal in [Signal::SIGINT, Signal::SIGKILL] {
+        run.send_signal(signal);
+        run.wait_for_output();
+        run = workspace.spawn("resume out");
+        workspace.wait_for_saved_slot(0, 1);
+        assert_eq!(list_pids(&workspace, "node-template"), node_pids, "{signal}");
+    }
     assert_output(&worker.wait_for_output(), 0, "");
     assert_equals_virtual_run(&workspace, &run.wait_for_output());
     assert_eq!(list_workers(&workspace, "accepted"), ["leaving", "'=last"]);
@@ -125,6 +127,49 @@ fn two_different_results_of_one_task_stop_the_run_for_good() {
         3,
         "two results of slots 0-19",
     );
+}
+
+/// Runs 28 slots. The result of slots 8-15 is checked before a duplicate with `defect` arrives.
+fn run_with_late_duplicate(workspace: &Workspace, defect: &str) -> Output {
+    let (options, _ports) = create_options(2);
+    let run = spawn_coordinator(workspace, &format!("{RUN} {options} --failover-timeout 2s"));
+    let first_worker = spawn_with_defect(workspace, &format_worker_arguments(workspace, "first"), defect);
+    first_worker.hold_clock_at(10);
+    wait_until("the first worker runs slots 8-15", || {
+        list_first_slots(workspace, "completed") == [0] && list_pids(workspace, "node-template").len() >= 10
+    });
+    // Its task continues, and sends its result by itself.
+    first_worker.send_signal(Signal::SIGSTOP);
+    let second_worker = spawn_worker(workspace, "second");
+    wait_until("slots 8-15 are checked", || list_first_slots(workspace, "accepted") == [0, 8]);
+    first_worker.hold_clock_at(16);
+    wait_until("the duplicate has arrived", || list_first_slots(workspace, "duplicate").contains(&8));
+    second_worker.release_clock();
+    run.wait_for_output()
+}
+
+#[test]
+fn wrong_download_that_only_a_duplicate_has_is_a_violation() {
+    let workspace = Workspace::new(28, "");
+    let output = run_with_late_duplicate(&workspace, "download 8-15 10");
+    assert_output(&output, 1, "returned a wrong payload");
+    assert_output(&workspace.execute("check out"), 1, "returned a wrong payload");
+}
+
+#[test]
+fn shard_that_only_a_duplicate_lacks_repeats_the_task() {
+    let workspace = Workspace::new(28, "");
+    let output = run_with_late_duplicate(&workspace, "shards 8-15 validator-2");
+    assert_output(&output, 0, "slots 8-15 run again");
+    assert_equals_virtual_run(&workspace, &output);
+}
+
+#[test]
+fn run_that_no_worker_joins_stops_after_the_host_timeout() {
+    let (workspace, (options, _ports)) = (Workspace::new(4, ""), create_options(1));
+    let run = workspace.spawn(&format!("{RUN} {options} --failover-timeout 1s --host-timeout 2s"));
+    wait_until("the run has stopped", || workspace.get_path("out/summary.json").exists());
+    assert_output(&run.wait_for_output(), 3, "no worker has answered for 2s");
 }
 
 #[test]

@@ -104,6 +104,7 @@ fn options_that_conflict_with_segments_are_refused_before_any_file_exists() {
         ("--segments --checkpoint-interval 1s", "cannot be used with"),
         ("--segments --segment-slots 0", "--segment-slots"),
         ("--segment-slots 8", "--segments"),
+        ("--segments --hosts 127.0.0.1 --launcher false --first-port 0", "invalid value '0' for '--first-port"),
     ] {
         assert_output(&workspace.execute(&format!("run small.toml --output out {options}")), 2, expected_text);
         assert!(!workspace.get_path("out").exists(), "{options}");

@@ -215,7 +215,10 @@ impl AttemptProcess {
         start: &Start,
         on_end: impl FnOnce() + Send + 'static,
     ) -> io::Result<()> {
-        fs::create_dir_all(&start.directory)?;
+        // The parent of the worker's directory may have been moved, and must not appear again.
+        for path in [start.cache_directory.as_ref(), self.directory.as_path(), start.directory.as_ref()] {
+            fs::create_dir(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })?;
+        }
         let (mut socket, child_socket) = UnixStream::pair()?;
         let log = File::create(self.directory.join(LOG_FILE))?;
         command.stdin(OwnedFd::from(child_socket)).stdout(log.try_clone()?).stderr(log).process_group(0);
@@ -303,5 +306,21 @@ pub fn remove_directory(path: &Path) {
             return slotsim_console::eprintln!("warning: cannot remove {}: {error}", path.display());
         }
         thread::sleep(REMOVAL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn attempt_fails_and_creates_nothing_if_the_parent_of_the_worker_directory_is_gone() {
+        let directory = tempfile::tempdir().unwrap();
+        let credentials = Credentials { addresses: Vec::new(), key: slotsim_channel::ServiceKey::generate().unwrap() };
+        let (assignment, parent) =
+            (Assignment { attempt: AttemptId(0), task: Vec::new() }, directory.path().join("moved"));
+        let process =
+            AttemptProcess::start(Command::new("true"), &credentials, assignment, (&parent.join("worker"), 1), || ());
+        assert!(process.unwrap().read_status().error.is_some() && !parent.exists());
     }
 }

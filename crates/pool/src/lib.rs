@@ -24,7 +24,7 @@ mod worker;
 pub use attempt_process::{AttemptContext, execute_attempt, remove_directory};
 pub use attempt_table::{AttemptTable, Changes};
 pub use connection::{Connection, Credentials};
-pub use messages::{Assignment, AttemptId, AttemptStatus, Phase, Poll, WorkerId};
+pub use messages::{Assignment, AttemptId, AttemptStatus, Closure, Phase, Poll, WorkerId};
 pub use queue::{Attempt, Event, Outcome, Queue, QueueOptions, TaskId, TaskOptions};
 pub use server::{Job, Pool, PoolEvent};
 pub use usage::{MachineTimes, ProcessTimes};

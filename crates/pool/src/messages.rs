@@ -69,9 +69,21 @@ pub(crate) struct ResultChunk {
     pub final_status: Option<AttemptStatus>,
 }
 
+/// Why a pool has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Closure {
+    /// The workers exit.
+    Ended,
+    /// A later pool may continue, so the workers that its owner has not started keep their attempts.
+    Interrupted,
+}
+
+/// The assignments have encoded tasks.
+pub(crate) type PollResponse = Result<Vec<Assignment<Vec<u8>>>, Closure>;
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Request {
-    /// Answered with the encoded tasks' `Option<Vec<Assignment>>`, which is `None` once the pool has closed.
+    /// Answered with a [`PollResponse`].
     Poll(Poll<Vec<u8>>),
     /// Answered with the `Vec<u8>` of the input that has this name.
     ReadInput(String),

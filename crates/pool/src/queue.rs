@@ -169,6 +169,10 @@ impl<T: Clone + PartialEq> Queue<T> {
         &self.tasks[task.0].value
     }
 
+    pub fn has_attempts(&self, task: TaskId) -> bool {
+        self.attempts.values().any(|attempt| attempt.task == task)
+    }
+
     /// Returns `None` for an attempt that has ended.
     pub fn get_attempt(&self, attempt: AttemptId) -> Option<&Attempt> {
         self.attempts.get(&attempt)
@@ -352,7 +356,7 @@ impl<T: Clone + PartialEq> Queue<T> {
     /// The failures of a worker that completes nothing, as with a full disk, say nothing about the task while another worker exists.
     fn has_failed_everywhere(&self, now: Duration, task: TaskId) -> bool {
         let failures = &self.tasks[task.0].failures;
-        if failures.len() < MAX_HEALTHY_FAILURE_COUNT || self.attempts.values().any(|attempt| attempt.task == task) {
+        if failures.len() < MAX_HEALTHY_FAILURE_COUNT || self.has_attempts(task) {
             return false;
         }
         let is_healthy = |failure: &&Attempt| {

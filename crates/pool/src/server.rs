@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
 use slotsim_channel::{ServiceKey, serve_requests};
 
-use crate::messages::{Assignment, AttemptId, Poll, Request, ResultChunk, WorkerId};
+use crate::messages::{Assignment, AttemptId, Closure, Poll, PollResponse, Request, ResultChunk, WorkerId};
 use crate::queue::{Attempt, Event, Outcome, Queue, QueueOptions, TaskId};
 
 /// The queue's time advances by at most this between two readings, so a suspension of the pool's process is no timeout.
@@ -51,7 +51,7 @@ struct State<J: Job> {
     /// The chunks so far of the results that are arriving.
     partial_results: BTreeMap<AttemptId, Vec<u8>>,
     events: VecDeque<PoolEvent<J::Output>>,
-    is_closed: bool,
+    closure: Option<Closure>,
 }
 
 impl<J: Job> State<J> {
@@ -85,7 +85,7 @@ impl<J: Job> Pool<J> {
             time_read_at: Instant::now(),
             partial_results: BTreeMap::new(),
             events: VecDeque::new(),
-            is_closed: false,
+            closure: None,
         };
         Pool { shared: Arc::new(Shared { job, state: Mutex::new(state), event_added: Condvar::new() }) }
     }
@@ -100,6 +100,13 @@ impl<J: Job> Pool<J> {
     /// No worker is answered while the result exists.
     pub fn lock_queue(&self) -> MappedMutexGuard<'_, Queue<J::Task>> {
         MutexGuard::map(self.shared.state.lock(), |state| &mut state.queue)
+    }
+
+    /// Returns whether `task` has a running attempt, or a result that [`Pool::receive_events`] has not returned yet.
+    pub fn may_get_result(&self, task: TaskId) -> bool {
+        let state = self.shared.state.lock();
+        let is_result = |event: &_| matches!(event, &PoolEvent::Result { task: id, .. } if id == task);
+        state.queue.has_attempts(task) || state.events.iter().any(is_result)
     }
 
     /// Returns the time of the queue, which starts at 0.
@@ -122,23 +129,24 @@ impl<J: Job> Pool<J> {
         std::mem::take(&mut state.events)
     }
 
-    /// After [`Pool::close`], waits until the workers have left, so that none waits for a pool whose process has ended.
+    /// After [`Closure::Ended`], waits until the workers have left, so that none waits for a pool whose process has ended.
     pub fn wait_for_workers(&self) {
-        let has_workers = |state: &mut State<J>| !state.queue.list_capacities().is_empty();
+        let has_workers =
+            |state: &mut State<J>| state.closure == Some(Closure::Ended) && !state.queue.list_capacities().is_empty();
         self.shared.event_added.wait_while_for(&mut self.shared.state.lock(), has_workers, DEPARTURE_TIMEOUT);
     }
 
-    /// Cancels every task, and tells each worker to exit when it polls.
-    pub fn close(&self) {
+    /// Cancels every task, and answers each poll with the `closure` of the first call.
+    pub fn close(&self, closure: Closure) {
         let mut state = self.shared.state.lock();
-        state.is_closed = true;
+        state.closure.get_or_insert(closure);
         state.queue.remove_all_tasks();
     }
 }
 
 impl<J: Job> Drop for Pool<J> {
     fn drop(&mut self) {
-        self.close();
+        self.close(Closure::Ended);
     }
 }
 
@@ -162,20 +170,17 @@ impl<J: Job> Shared<J> {
         }
     }
 
-    fn handle_poll(
-        &self,
-        Poll { worker, name, capacity, attempts }: Poll<Vec<u8>>,
-    ) -> Result<Option<Vec<Assignment<Vec<u8>>>>> {
+    fn handle_poll(&self, Poll { worker, name, capacity, attempts }: Poll<Vec<u8>>) -> Result<PollResponse> {
         let decode_task =
             |(it, status): (Assignment<Vec<u8>>, _)| Ok((it.convert_task(|bytes| borsh::from_slice(&bytes))?, status));
         let attempts = attempts.into_iter().map(decode_task).collect::<Result<_>>()?;
         let mut state = self.state.lock();
-        if state.is_closed {
-            return Ok(None);
+        if let Some(closure) = state.closure {
+            return Ok(Err(closure));
         }
         let now = state.read_time();
         let assignments = state.queue.handle_poll(now, Poll { worker, name, capacity, attempts }).into_iter();
-        Ok(Some(assignments.map(|it| it.convert_task(|task| borsh::to_vec(&task))).collect::<Result<_, _>>()?))
+        Ok(Ok(assignments.map(|it| it.convert_task(|task| borsh::to_vec(&task))).collect::<Result<_, _>>()?))
     }
 
     fn add_chunk(&self, ResultChunk { attempt, offset, bytes, final_status }: ResultChunk) -> Result<()> {

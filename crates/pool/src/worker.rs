@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use crate::attempt_process::{AttemptProcess, remove_directory};
 use crate::attempt_table::AttemptTable;
 use crate::connection::{Connection, Credentials, is_refused};
-use crate::messages::{Assignment, Request, WorkerId};
+use crate::messages::{Closure, PollResponse, Request, WorkerId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DIRECTORY_PREFIX: &str = "slotsim-worker-";
@@ -77,9 +77,17 @@ impl Worker<'_> {
                     table.iter_processes().for_each(|(_, process)| process.detect_exit());
                     Request::Poll(table.create_poll(AttemptProcess::read_status))
                 };
-                let Some(Some(assignments)) = self.send_request::<Option<Vec<Assignment<Vec<u8>>>>>(create_poll)?
-                else {
-                    return Ok(());
+                let assignments = match self.send_request::<PollResponse>(create_poll)? {
+                    Some(Ok(assignments)) => assignments,
+                    Some(Err(Closure::Interrupted)) if !options.is_launched => {
+                        thread::sleep(POLL_INTERVAL);
+                        continue;
+                    }
+                    Some(Err(Closure::Ended)) if !options.is_launched => {
+                        slotsim_console::eprintln!("The coordinator has ended the run.");
+                        return Ok(());
+                    }
+                    _ => return Ok(()),
                 };
                 let changes = table.apply_assignments(assignments);
                 for process in changes.removed_processes {

@@ -24,6 +24,7 @@ mod output_lock;
 mod recheck;
 mod recorder;
 mod recording_file;
+mod report_failures;
 mod reporter;
 mod reports;
 mod save_times;

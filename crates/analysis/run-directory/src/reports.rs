@@ -69,7 +69,7 @@ impl Report {
 }
 
 /// A compressed [`Report`].
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct SegmentReport {
     first_slot: Slot,
     end_slot: Slot,

@@ -149,6 +149,7 @@ pub struct LocalStores {
     run_directory: Option<RunDirectory>,
     retention_slot_count: Option<u64>,
     is_parallel: AtomicBool,
+    is_corrupt_shard_an_error: bool,
     /// The error of the first read that was abandoned.
     failure: Mutex<Option<String>>,
 }
@@ -172,6 +173,7 @@ impl LocalStores {
             run_directory: None,
             retention_slot_count: config.custody_retention_slots,
             is_parallel: AtomicBool::new(true),
+            is_corrupt_shard_an_error: false,
             failure: Mutex::default(),
         }
     }
@@ -179,6 +181,11 @@ impl LocalStores {
     /// Makes the unreadable store of a failed node an error too.
     pub fn require_every_store(self) -> LocalStores {
         LocalStores { failure_detectors: Arc::default(), ..self }
+    }
+
+    /// Makes a shard that fails its checksum an error, and not an absent one.
+    pub fn require_intact_shards(self) -> LocalStores {
+        LocalStores { is_corrupt_shard_an_error: true, ..self }
     }
 
     /// Makes a write fail if another run has taken the path of `directory`, which holds the stores.
@@ -196,6 +203,7 @@ impl LocalStores {
             run_directory: self.run_directory.clone(),
             retention_slot_count: self.retention_slot_count,
             is_parallel: self.is_parallel.load(Ordering::Relaxed).into(),
+            is_corrupt_shard_an_error: self.is_corrupt_shard_an_error,
             failure: Mutex::default(),
         }
     }
@@ -249,6 +257,19 @@ impl LocalStores {
         self.read_required_store(node, |_| anyhow::Ok(self.connect_regenerator(node)?.map(&query).transpose()?))
     }
 
+    /// Applies [`LocalStores::require_intact_shards`] to a shard that a read has not found.
+    fn check_absent_shard(&self, validator: NodeId, payload: PayloadId) {
+        if self.is_corrupt_shard_an_error
+            && self.read_required_store(validator, |reader| reader.has_corrupt_shard(payload.slot).map(Some))
+                == Some(true)
+        {
+            let (slot, directory) = (payload.slot, self.directories[validator.as_usize()].1.display());
+            let message =
+                format!("the disk has corrupted the shard of slot {slot} in {directory}: it fails its checksum");
+            self.failure.lock().get_or_insert(message);
+        }
+    }
+
     /// Returns for each of `payloads` whether `validator` has its shard.
     fn verify_shards(&self, validator: NodeId, payloads: &[PayloadId], search: ShardSearch) -> Option<Vec<bool>> {
         let read = |reader: &Reader| {
@@ -256,6 +277,9 @@ impl LocalStores {
             for (is_held, &payload) in flags.iter_mut().zip(payloads) {
                 if !*is_held && matches!(search, ShardSearch::ArchiveAndLog | ShardSearch::UndoArchive(_)) {
                     *is_held = reader.read_logged_shard(payload)?.is_some();
+                }
+                if !*is_held {
+                    self.check_absent_shard(validator, payload);
                 }
             }
             Ok::<_, StoreError>(Some(flags))
@@ -348,6 +372,7 @@ impl Stores for LocalStores {
         let mut shards =
             self.map_validators(validators, |node| Some((node, self.read_required_store(node, read_own_shard)?)));
         let lacking = validators.subtract(&shards.iter().map(|(node, _)| *node).collect());
+        lacking.iter().for_each(|node| self.check_absent_shard(node, payload));
         self.query_regenerator(&lacking, |client| client.restore_shards(lacking.clone(), payload));
         let read_shard = |node| {
             let shard = self.read_required_store(node, read_own_shard);

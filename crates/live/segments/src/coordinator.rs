@@ -7,12 +7,13 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use slotsim_files::Durability;
 use slotsim_live::Notification;
-use slotsim_pool::{Event, Pool, PoolEvent, TaskId, WorkerId};
+use slotsim_pool::{Closure, Event, Pool, PoolEvent, TaskId, WorkerId};
 use slotsim_results::{MergeStatus, RecorderOptions, RunDirectory};
 use slotsim_types::Slot;
 
 use crate::attempt_log::{AttemptLog, RowOutcome};
-use crate::files::{SegmentFiles, get_boundary_name, get_result_name};
+use crate::duplicates::{Comparison, add_duplicate, add_unanswered};
+use crate::files::{SegmentFiles, get_boundary_name, get_result_name, get_unanswered_name};
 use crate::job::{SegmentJob, VerifiedResult};
 use crate::merging::Merging;
 use crate::plan_feed::PlanFeed;
@@ -48,7 +49,7 @@ impl Coordinator<'_> {
     /// Returns true once the checker has finished, and false after `interrupt`. The pool is closed in any case.
     pub fn run_to_end(mut self, interrupt: &AtomicBool) -> Result<bool> {
         let result = self.run_loop(interrupt);
-        self.pool.close();
+        self.pool.close(if matches!(result, Ok(false)) { Closure::Interrupted } else { Closure::Ended });
         // A result that has arrived meanwhile is kept for `resume`.
         let stored =
             self.pool.receive_events(Duration::ZERO).into_iter().try_for_each(|event| self.handle_event(event));
@@ -75,10 +76,12 @@ impl Coordinator<'_> {
                 }
                 self.log.write_changes(self.files)?;
             }
-            if has_ended {
+            let checked_slot = self.merging.merge.get_next_slot();
+            self.pool.receive_events(timeout).into_iter().try_for_each(|event| self.handle_event(event))?;
+            // A duplicate may have restarted the checker.
+            if has_ended && self.merging.merge.get_next_slot() == checked_slot {
                 return Ok(true);
             }
-            self.pool.receive_events(timeout).into_iter().try_for_each(|event| self.handle_event(event))?;
             self.workers.check_workers(self.pool, self.notify)?;
         }
         Ok(false)
@@ -122,20 +125,23 @@ impl Coordinator<'_> {
             return Ok(());
         };
         match (result, segment.hashes) {
-            (VerifiedResult::Completed(hashes, bytes), None) => {
+            (VerifiedResult::Completed(hashes, mut bytes), None) => {
+                if let Ok(unanswered) = self.files.read_value(&get_unanswered_name(&slots)) {
+                    let mut result = borsh::from_slice(&bytes)?;
+                    add_unanswered(&mut result, &unanswered, &self.recorder_options.config)?;
+                    bytes = borsh::to_vec(&result)?;
+                }
                 self.files.write_bytes(&get_result_name(&slots), bytes, Durability::Synced)?;
                 segment.hashes = Some(hashes);
                 self.tasks.set_result_worker(&slots, worker);
                 self.workers.processes.reset_delays();
                 self.log.write_changes(self.files)
             }
-            (VerifiedResult::Completed(hashes, _), Some(stored_hashes)) => {
-                let Some(part) = hashes.find_difference(&stored_hashes) else { return Ok(()) };
-                let message =
-                    format!("two results of {} have different {part}, which is a bug", describe_slots(&slots));
-                self.state.contradictions.push(message.clone());
-                self.state.write_file(self.files)?;
-                bail!(message)
+            (VerifiedResult::Completed(hashes, bytes), Some(stored_hashes)) => {
+                match hashes.find_difference(&stored_hashes) {
+                    Some(part) => self.record_contradiction(&slots, part),
+                    None => self.handle_duplicate(&slots, worker, &borsh::from_slice(&bytes)?),
+                }
             }
             (VerifiedResult::GuideMismatch(description), stored_hashes) => {
                 segment.is_guided = false;
@@ -152,6 +158,31 @@ impl Coordinator<'_> {
                 }
             }
         }
+    }
+
+    /// Stores the failures that only `duplicate` has. If the checker has seen the result without them, it starts again.
+    fn handle_duplicate(&mut self, slots: &Range<Slot>, worker: WorkerId, duplicate: &TaskResult) -> Result<()> {
+        let mut result = self.read_result(slots)?;
+        match add_duplicate(&mut result, duplicate, &self.recorder_options.config)? {
+            Comparison::Unchanged => {}
+            Comparison::Contradictory => self.record_contradiction(slots, "audits")?,
+            Comparison::Changed => {
+                self.files.write_value(&get_result_name(slots), &result)?;
+                self.tasks.set_result_worker(slots, worker);
+                if self.merging.merge.get_next_slot() > slots.start {
+                    *self.merging = Merging::create(self.directory, self.recorder_options)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Always fails.
+    fn record_contradiction(&mut self, slots: &Range<Slot>, part: &str) -> Result<()> {
+        let message = format!("two results of {} have different {part}, which is a bug", describe_slots(slots));
+        self.state.contradictions.push(message.clone());
+        self.state.write_file(self.files)?;
+        bail!(message)
     }
 
     fn drop_mismatched_boundaries(&mut self) -> Result<()> {
@@ -195,6 +226,7 @@ impl Coordinator<'_> {
             MergeStatus::Finished => true,
             MergeStatus::Unanswered(question) => {
                 (self.notify)(Notification::Warning(format!("{} run again: {question}", describe_slots(slots))));
+                self.files.write_value(&get_unanswered_name(slots), &self.read_result(slots)?)?;
                 // The result goes first, so that no crash can make it the final attempt.
                 self.discard_result(slots, RowOutcome::Unanswered, &question.to_string())?;
                 self.state.segments.find_segment(slots).expect("the segment is settled").is_final_attempt = true;
@@ -206,7 +238,10 @@ impl Coordinator<'_> {
         };
         self.log.accept_result(slots, end_state, self.pool.read_time());
         if slots.end < self.required_end_slot {
-            self.files.remove_file(&get_boundary_name(slots.start))?;
+            // A duplicate that lacks a shard repeats the task, which needs its boundary.
+            if !self.tasks.may_get_result(self.pool, slots) {
+                self.files.remove_file(&get_boundary_name(slots.start))?;
+            }
         } else if !has_ended {
             self.required_end_slot = slots.end + 1;
         }

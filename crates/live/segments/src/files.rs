@@ -57,6 +57,8 @@ impl ChainPrefix {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct StoredBoundary {
     pub chain: ChainPrefix,
+    /// Those of the execution states to which `chain` refers.
+    pub state_slots: Vec<Slot>,
     pub boundary: Boundary,
 }
 
@@ -68,13 +70,18 @@ pub fn get_state_name(slot: Slot) -> String {
     format!("state-{slot}")
 }
 
-/// A state that `read_file` cannot return is computed from an earlier one.
+/// If `read_file` cannot return a state, the regenerator computes it from an earlier one, and the planner fails.
 pub fn create_state_source(read_file: impl Fn(&str) -> Result<Vec<u8>> + Send + Sync + 'static) -> StateSource {
     Arc::new(move |slot| read_file(&get_state_name(slot)).ok().map(|bytes| borsh::from_slice(&bytes)).transpose())
 }
 
 pub fn get_result_name(slots: &Range<Slot>) -> String {
     format!("result-{}-{}", slots.start, slots.end)
+}
+
+/// Names the copy of a result that has left a question of the checker open.
+pub fn get_unanswered_name(slots: &Range<Slot>) -> String {
+    format!("unanswered-{}-{}", slots.start, slots.end)
 }
 
 #[derive(Clone)]

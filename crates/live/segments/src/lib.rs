@@ -8,6 +8,7 @@
 
 mod attempt_log;
 mod coordinator;
+mod duplicates;
 mod files;
 mod job;
 mod launch;

@@ -58,12 +58,13 @@ impl Planner {
         let backend = Arc::new(RealBackend::new(config.clone(), &run.genesis.public_keys, secret_keys)?);
         let start: Option<StoredBoundary> =
             (start_slot > Slot::GENESIS).then(|| files.read_value(&get_boundary_name(start_slot))).transpose()?;
-        let chain = start.as_ref().map(|start| start.chain.clone()).unwrap_or_default();
+        let (chain, state_slots) =
+            start.as_ref().map(|it| (it.chain.clone(), it.state_slots.clone())).unwrap_or_default();
         let pieces = chain.iter_names().map(|name| files.read_value(&name)).collect::<Result<Vec<_>>>()?;
         let ((sender, events), interrupt) = (sync_channel(1), Arc::<AtomicBool>::default());
         let (plan_id, last_slot) =
             (u32::from_le_bytes(generate_random_bytes()?), slots.last().copied().unwrap_or_default());
-        let mut writer = PlanWriter { files: files.clone(), plan_id, chain, last_slot, sender };
+        let mut writer = PlanWriter { files: files.clone(), plan_id, chain, state_slots, last_slot, sender };
         let (files, thread_interrupt, thread_count) =
             (files.clone(), interrupt.clone(), thread::available_parallelism()?.get());
         let thread = thread::Builder::new().name("planner".into()).spawn(move || {
@@ -100,6 +101,7 @@ struct PlanWriter {
     files: SegmentFiles,
     plan_id: u32,
     chain: ChainPrefix,
+    state_slots: Vec<Slot>,
     /// The plan ends with the first boundary, or the first attempt at one, from this slot on.
     last_slot: Slot,
     sender: SyncSender<PlanEvent>,
@@ -111,15 +113,16 @@ impl PlanWriter {
         PlanStep { boundary, chain: piece, states, skipped }: PlanStep,
     ) -> Result<ControlFlow<()>> {
         self.files.write_value(&self.chain.add_piece(self.plan_id), &piece)?;
-        // A state only saves a task time, so it need not survive a power loss.
+        // `resume` plans a state again that a power loss has damaged.
         for (slot, state) in states {
             self.files.write_bytes(&get_state_name(slot), borsh::to_vec(&state)?, Durability::Unsynced)?;
+            self.state_slots.push(slot);
         }
         let (slot, event) = match (boundary, skipped) {
             (Some(boundary), _) => {
                 let slot = boundary.get_slot();
-                self.files
-                    .write_value(&get_boundary_name(slot), &StoredBoundary { chain: self.chain.clone(), boundary })?;
+                let (chain, state_slots) = (self.chain.clone(), self.state_slots.clone());
+                self.files.write_value(&get_boundary_name(slot), &StoredBoundary { chain, state_slots, boundary })?;
                 (slot, PlanEvent::Boundary(slot))
             }
             (None, Some(skipped)) => (skipped.slot, PlanEvent::Skipped(skipped)),

@@ -7,9 +7,12 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use slotsim_control::layout::read_json;
 use slotsim_files::{Durability, add_checksum, replace_file};
+use slotsim_results::SEGMENTS_CSV_FILE;
 use slotsim_types::Slot;
 
-use crate::files::{SegmentFiles, StoredBoundary, get_boundary_name, get_result_name};
+use crate::files::{
+    SEGMENTS_DIRECTORY, SETUP_FILE, SegmentFiles, StoredBoundary, get_boundary_name, get_result_name, get_state_name,
+};
 use crate::job::compute_hashes;
 use crate::schedule::Schedule;
 use crate::segment_list::SegmentList;
@@ -30,9 +33,10 @@ pub struct RunState {
     pub contradictions: Vec<String>,
 }
 
-/// Returns whether the run in `directory` was started with `--segments`.
+/// Returns whether the run in `directory` was started with `--segments`, also if it has lost one of its files.
 pub fn is_segmented_run(directory: &Path) -> bool {
-    directory.join(STATE_FILE).exists()
+    let paths = [STATE_FILE.into(), SEGMENTS_CSV_FILE.into(), Path::new(SEGMENTS_DIRECTORY).join(SETUP_FILE)];
+    paths.iter().any(|path| directory.join(path).exists())
 }
 
 impl RunState {
@@ -64,14 +68,17 @@ impl RunState {
     ///
     /// Returns whether a task can start at the end of the list.
     pub fn load_results(&mut self, files: &SegmentFiles) -> bool {
-        let mut intact_pieces = BTreeSet::new();
+        let mut intact_names = BTreeSet::new();
         let mut has_boundary = |slot| {
             slot == Slot::GENESIS
-                || files.read_value(&get_boundary_name(slot)).is_ok_and(|StoredBoundary { chain, .. }| {
-                    chain.iter_names().all(|name| {
-                        intact_pieces.contains(&name) || (files.read_bytes(&name).is_ok() && intact_pieces.insert(name))
-                    })
-                })
+                || files.read_value(&get_boundary_name(slot)).is_ok_and(
+                    |StoredBoundary { chain, state_slots, .. }| {
+                        chain.iter_names().chain(state_slots.into_iter().map(get_state_name)).all(|name| {
+                            intact_names.contains(&name)
+                                || (files.read_bytes(&name).is_ok() && intact_names.insert(name))
+                        })
+                    },
+                )
         };
         for (index, slots) in
             Vec::from_iter(self.segments.get_segments().iter().map(|it| it.slots.clone())).into_iter().enumerate()

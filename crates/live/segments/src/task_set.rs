@@ -40,6 +40,11 @@ impl TaskSet {
         self.current_tasks.get(&(slots.start, slots.end)) == Some(&task)
     }
 
+    /// Returns whether a further result of `slots` can arrive without a new attempt.
+    pub fn may_get_result(&self, pool: &Pool<SegmentJob>, slots: &Range<Slot>) -> bool {
+        self.current_tasks.get(&(slots.start, slots.end)).is_some_and(|&task| pool.may_get_result(task))
+    }
+
     pub fn set_result_worker(&mut self, slots: &Range<Slot>, worker: WorkerId) {
         self.result_workers.insert(slots.start, worker);
     }

@@ -2,13 +2,16 @@
 
 use std::fs;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use slotsim_results::{ReportedBatch, RetrievalResult};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::Slot;
+use slotsim_types::{Config, NodeId, Slot};
+
+use crate::task::TaskResult;
 
 const HOLD_INTERVAL: Duration = Duration::from_millis(20);
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -36,10 +39,37 @@ pub fn replace_slots(slots: Range<Slot>) -> Range<Slot> {
 
 /// Applies the defect `shards FIRST-LAST NODE`, such as `validator-2`: the files with its shards are gone at the audit.
 pub fn remove_shards(directory: &Path, slots: &Range<Slot>) {
-    let Some(node) = read_defect("shards", Some(slots)) else { return };
+    list_store_files("shards", directory, slots, &["shards-", "log-"]).iter().for_each(|it| _ = fs::remove_file(it));
+}
+
+/// Applies the defect `checksums FIRST-LAST NODE`: the second half of each of its shard files is corrupt at the audit.
+pub fn corrupt_shards(directory: &Path, slots: &Range<Slot>) {
+    for path in list_store_files("checksums", directory, slots, &["shards-"]) {
+        let mut bytes = fs::read(&path).unwrap_or_default();
+        let offset = bytes.len() / 2;
+        bytes[offset..].iter_mut().filter(|byte| **byte != 0).for_each(|byte| *byte ^= 1);
+        _ = fs::write(path, bytes);
+    }
+}
+
+/// Returns the files that start with one of `prefixes` in the store of the node that the defect `kind` names.
+fn list_store_files(kind: &str, directory: &Path, slots: &Range<Slot>, prefixes: &[&str]) -> Vec<PathBuf> {
+    let Some(node) = read_defect(kind, Some(slots)) else { return Vec::new() };
     let entries = fs::read_dir(directory.join("nodes").join(node).join("data")).into_iter().flatten().flatten();
-    let has_shards = |name: &str| ["shards-", "log-"].iter().any(|prefix| name.starts_with(prefix));
-    entries.filter(|it| has_shards(&it.file_name().to_string_lossy())).for_each(|it| _ = fs::remove_file(it.path()));
+    let has_prefix = |name: &str| prefixes.iter().any(|prefix| name.starts_with(prefix));
+    entries.filter(|it| has_prefix(&it.file_name().to_string_lossy())).map(|it| it.path()).collect()
+}
+
+/// Applies the defect `download FIRST-LAST SLOT`: in the task's last slot, validator 0 has returned a wrong payload of `SLOT`.
+pub fn add_wrong_download(mut result: TaskResult, config: &Config) -> TaskResult {
+    if let Some(slot) = read_defect("download", Some(&result.report.get_slots())).and_then(|it| it.parse().ok())
+        && let Some(mut report) = result.report.decode()
+        && let Some(ReportedBatch::Closed(last)) = report.windows.last_mut().and_then(|it| it.batches.last_mut())
+    {
+        last.batch.retrievals.push((NodeId(0), Slot(slot), RetrievalResult::Wrong));
+        result.report = report.encode(config);
+    }
+    result
 }
 
 /// Calls `report_progress` until the hold of `SLOTSIM_CLOCK_HOLD` lets a task report `slot`.

@@ -83,7 +83,7 @@ fn execute_task(task: SegmentTask, context: &Arc<AttemptContext>) -> Result<Atte
     run.genesis.calibrated_scenario = Some(scenario.to_toml());
     let (mut start, mut pieces) = (TaskStart::Genesis, Vec::new());
     if slots.start > Slot::GENESIS {
-        let StoredBoundary { chain, boundary } =
+        let StoredBoundary { chain, boundary, .. } =
             borsh::from_slice(&context.read_input(&get_boundary_name(slots.start))?)?;
         for name in chain.iter_names() {
             pieces.push(borsh::from_slice(&context.read_cached_input(&name)?)?);
@@ -97,7 +97,10 @@ fn execute_task(task: SegmentTask, context: &Arc<AttemptContext>) -> Result<Atte
         report_progress();
         match phase {
             Phase::Run | Phase::Stop => test_hooks::wait_for_release(&scenario, slot, report_progress),
-            Phase::Report => test_hooks::remove_shards(context.get_directory(), &slots),
+            Phase::Report => {
+                test_hooks::remove_shards(context.get_directory(), &slots);
+                test_hooks::corrupt_shards(context.get_directory(), &slots);
+            }
             Phase::Expand | Phase::Start => {}
         }
     };
@@ -108,7 +111,9 @@ fn execute_task(task: SegmentTask, context: &Arc<AttemptContext>) -> Result<Atte
         Err(error) if is_guided && error.is::<GuideMismatch>() => {
             Ok(AttemptResult::GuideMismatch(format!("{error:#}")))
         }
-        result => Ok(AttemptResult::Completed(borsh::to_vec(&result?)?)),
+        result => {
+            Ok(AttemptResult::Completed(borsh::to_vec(&test_hooks::add_wrong_download(result?, &run.genesis.config))?))
+        }
     }
 }
 

@@ -23,6 +23,8 @@ pub struct WorkerWatch {
     timeout: Duration,
     /// The latest time of the pool at which it had a worker.
     contact_time: Option<Duration>,
+    /// The latest time at which a process that starts workers was running. A launcher may wait long for an allocation.
+    launch_time: Duration,
     /// The latest that a worker has reported.
     error: Option<String>,
     worker_count: usize,
@@ -38,6 +40,7 @@ impl WorkerWatch {
             processes,
             timeout,
             contact_time: None,
+            launch_time: Duration::ZERO,
             error: None,
             worker_count: 0,
             report_time: None,
@@ -81,6 +84,9 @@ impl WorkerWatch {
         if !capacities.is_empty() {
             self.contact_time = Some(now);
         }
+        if self.processes.is_running() {
+            self.launch_time = now;
+        }
         if std::mem::replace(&mut self.worker_count, capacities.len()) != capacities.len() && !self.is_local() {
             self.report_time.get_or_insert(now + REPORT_DELAY);
         }
@@ -105,7 +111,7 @@ impl WorkerWatch {
             None if has_refused && exit_count > 0 => {
                 Err(StartError(describe_error("no worker has started".into())).into())
             }
-            Some(time) if now - time >= self.timeout => {
+            time if now - time.unwrap_or(self.launch_time) >= self.timeout => {
                 Err(anyhow!(describe_error(format!("no worker has answered for {:?}", self.timeout))))
             }
             _ if self.is_local() && exit_count >= MAX_EXIT_COUNT => {

@@ -80,6 +80,10 @@ impl Archive {
         Ok(shard)
     }
 
+    pub fn has_corrupt_shard(&mut self, slot: Slot) -> Result<bool> {
+        Ok(self.shards.is_corrupt(slot)? || self.snapshots.shards.is_corrupt(slot)?)
+    }
+
     /// Returns the certified snapshot if its shard is absent or corrupt.
     pub fn find_lost_snapshot(&mut self) -> Result<Option<PayloadId>> {
         let slot = self.layout.get_snapshot_slot();

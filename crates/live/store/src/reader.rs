@@ -132,6 +132,11 @@ impl Reader {
         payloads.iter().map(|&payload| Ok(archive.get_shard(payload)?.is_some())).collect()
     }
 
+    /// Returns whether the files have a shard of `slot` that fails its checksum. No modelled fault causes that.
+    pub fn has_corrupt_shard(&self, slot: Slot) -> Result<bool> {
+        Archive::new(&self.layout).has_corrupt_shard(slot)
+    }
+
     pub fn read_snapshot_custody(&self) -> Result<SnapshotCustody> {
         Archive::new(&self.layout).snapshots.read_custody()
     }

@@ -57,6 +57,12 @@ impl Table {
         Ok(decode_checked(self.get_seed(slot), &self.read_bytes(slot)?))
     }
 
+    /// Returns whether the index names a value of `slot` that fails its checksum.
+    pub fn is_corrupt(&mut self, slot: Slot) -> Result<bool> {
+        let bytes = self.read_bytes(slot)?;
+        Ok(!bytes.is_empty() && strip_checksum(self.get_seed(slot), &bytes).is_none())
+    }
+
     /// Returns the unverified encoding of the value of `slot`; no bytes if it is absent.
     fn read_bytes(&mut self, slot: Slot) -> Result<Vec<u8>> {
         if let Some(overlay) = &self.layout.overlay

@@ -86,8 +86,8 @@ impl Follower {
         let mut logs = LogTail::open(layout, config, iter_nodes(config), ProtocolTime::MIN, Some(ProtocolTime::MIN))?;
         // The task is repeated, so a gap in a log is an error and no recorded loss.
         (logs.replayable_after, logs.clock_table) = (Some(ProtocolTime::MIN), Some(clock.get_table()));
-        let open_audit =
-            || StoreAudit::new(config, Arc::new(LocalStores::open(config, |_| layout).require_every_store()));
+        let open_stores = || LocalStores::open(config, |_| layout).require_every_store();
+        let probe_audit = StoreAudit::new(config, Arc::new(open_stores()));
         let target = ProbedSegment {
             clock: clock.clone(),
             addresses: addresses.into(),
@@ -98,8 +98,8 @@ impl Follower {
             config: config.clone(),
             faults: options.scenario.get_fault_schedule().clone(),
             sink: EventSink::with_collectors(config, || reporter.create_collector()),
-            probe: RetrievalProbe::start(config, Arc::new(target), options.backend.clone(), open_audit()),
-            audit: open_audit(),
+            probe: RetrievalProbe::start(config, Arc::new(target), options.backend.clone(), probe_audit),
+            audit: StoreAudit::new(config, Arc::new(open_stores().require_intact_shards())),
             open_slot: slots.start,
             clock,
             slots,
@@ -148,7 +148,10 @@ impl Follower {
     }
 
     pub fn read_stores(&mut self) -> Result<()> {
-        Ok(self.reporter.read_stores(&mut self.audit)?)
+        let result = self.reporter.read_stores(&mut self.audit);
+        // The reporter's error would name the recording, which a task does not have.
+        self.audit.stores.check_access()?;
+        Ok(result?)
     }
 
     /// Waits for the downloads that can end although the clock stands at the task's end.
@@ -177,7 +180,9 @@ impl Follower {
                 }
             });
             let _sender = sender;
-            Ok(self.reporter.finish(&mut self.audit)?)
+            let result = self.reporter.finish(&mut self.audit);
+            self.audit.stores.check_access()?;
+            Ok(result?)
         })
     }
 }
