@@ -11,6 +11,9 @@ const MIN_CLUSTERS_PER_WORKER: usize = 2;
 /// Clusters must multiply the lookahead by this much to make up for that imbalance.
 const MIN_LOOKAHEAD_FACTOR: Nanos = 2;
 
+/// The spanning tree of more nodes would take seconds, without a check for an interrupt. So many nodes fill even short rounds.
+const MAX_SPANNING_TREE_NODE_COUNT: usize = 4096;
+
 /// Where a node is simulated. It takes four bytes, because every send looks one up at random.
 #[derive(Clone, Copy, Default)]
 pub struct Location(u32);
@@ -59,6 +62,10 @@ impl Placement {
         let mut latency_limit = min_latency;
         let (mut clusters, mut lookahead) = loop {
             latency_limit = latency_limit.saturating_mul(2);
+            let near_nodes = nodes.clone().filter(|&node| topology.get_min_node_latency(node) < latency_limit);
+            if near_nodes.count() > MAX_SPANNING_TREE_NODE_COUNT {
+                break (Vec::new(), 0);
+            }
             if let Some(result) = join_clusters(topology, max_cluster_size, latency_limit) {
                 break result;
             }
@@ -145,6 +152,15 @@ fn compute_spanning_tree(topology: &Topology, nodes: &[NodeId]) -> Vec<(Nanos, N
 mod tests {
     use super::*;
     use slotsim_scenario::{Overrides, Scenario};
+
+    #[test]
+    fn large_network_is_placed_without_a_spanning_tree() {
+        let overrides = Overrides { assignments: vec!["validators.count=30000".into()], ..Overrides::default() };
+        let scenario = Scenario::load("standard", &overrides, &["view-merge"]).unwrap();
+        let Placement { workers, lookahead, .. } = Placement::new(scenario.get_topology(), 2);
+        assert_eq!(lookahead, scenario.get_topology().get_min_latency());
+        assert_eq!(Vec::from_iter(workers.iter().map(Vec::len)), [15_020; 2]);
+    }
 
     #[test]
     fn lookahead_is_the_lowest_latency_between_workers_or_less() {
