@@ -22,8 +22,8 @@ const BACKOFF_TIMEOUT_COUNT: i64 = 3;
 /// The validators that are probed at one timeout, rounded up to an equal number in each group. They show when an outage has ended.
 const PROBE_COUNT: usize = 30;
 
-/// A validator forwards no chunk before it has the block, so under message loss the two other copies would delay the payload.
-const BACKUP_RELAY_COUNT: usize = 2;
+/// A validator forwards no chunk before it has the block, so under message loss fewer copies delay the payload.
+const BACKUP_RELAY_COUNT: usize = 6;
 
 type Recipients = SmallVec<[NodeId; RELAY_GROWTH_FACTOR]>;
 

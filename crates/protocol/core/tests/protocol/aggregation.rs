@@ -43,14 +43,16 @@ fn relays_that_acknowledge_and_forward_nothing_cost_no_slot() {
     assert_eq!(assert_agreement(&cluster, &honest, 12), "P".repeat(12));
 }
 
-/// Adds `delay` to every hop. The result yields each message that brings a validator the block of slot 3, as its time and
-/// whether the proposer sent it.
-fn delay_every_hop(cluster: &mut Cluster, delay: Nanos) -> mpsc::Receiver<(ProtocolTime, bool)> {
+/// Adds `delay` to every hop. The result yields each message to a validator whose announcement satisfies `is_counted`, as its
+/// time and whether the proposer sent it.
+fn delay_every_hop(
+    cluster: &mut Cluster,
+    delay: Nanos,
+    is_counted: fn(&Announcement) -> bool,
+) -> mpsc::Receiver<(ProtocolTime, bool)> {
     let (config, (sender, receiver)) = (cluster.protocol.config.clone(), mpsc::channel());
     cluster.filter = Box::new(move |now, from, to, message| {
-        if config.is_validator(to)
-            && message.get_announcement().and_then(Announcement::get_block).is_some_and(|block| block.slot == Slot(3))
-        {
+        if config.is_validator(to) && message.get_announcement().is_some_and(is_counted) {
             _ = sender.send((now, matches!(message, Message::Relay { .. })));
         }
         Some(if from == to { 0 } else { delay })
@@ -58,13 +60,23 @@ fn delay_every_hop(cluster: &mut Cluster, delay: Nanos) -> mpsc::Receiver<(Proto
     receiver
 }
 
+fn is_block_of_slot_3(announcement: &Announcement) -> bool {
+    announcement.get_block().is_some_and(|block| block.slot == Slot(3))
+}
+
+fn is_vote_certificate_of_slot_3(announcement: &Announcement) -> bool {
+    matches!(announcement, Announcement::VoteCertificate(certificate, _) if certificate.statement.slot == Slot(3))
+}
+
 #[test]
 fn slow_round_trips_add_few_relays_and_seldom_repeat_the_direct_attempt() {
-    // A member gets three copies through relays and one directly, and 42 members get a probe at each timeout. Beyond
-    // the bound there are no prevotes, so the direct attempt is repeated after a round trip.
-    for (delay_ms, max_copy_count) in [(90, 4 * 196 + 3 * 42), (280, 5 * 196 + 12 * 42)] {
+    // A member gets a certificate through one relay and directly. It gets a block through seven relays and directly, and again
+    // after a round trip without prevotes. Until then, 42 members get a probe at each timeout.
+    for (delay_ms, is_counted, max_copy_count) in
+        [(90, is_vote_certificate_of_slot_3 as fn(&_) -> _, 2 * 196 + 14), (280, is_block_of_slot_3, 9 * 196 + 12 * 42)]
+    {
         let mut cluster = create_cluster(196, 2);
-        let copies = delay_every_hop(&mut cluster, delay_ms * MILLISECOND);
+        let copies = delay_every_hop(&mut cluster, delay_ms * MILLISECOND, is_counted);
         cluster.run_until_slot(5);
         let copy_count = copies.try_iter().count();
         assert!((196..=max_copy_count).contains(&copy_count), "{copy_count} copies at {delay_ms} ms");
@@ -74,7 +86,7 @@ fn slow_round_trips_add_few_relays_and_seldom_repeat_the_direct_attempt() {
 #[test]
 fn slow_round_trips_and_failed_relays_cost_no_slot() {
     let mut cluster = create_cluster(196, 3);
-    delay_every_hop(&mut cluster, 90 * MILLISECOND);
+    delay_every_hop(&mut cluster, 90 * MILLISECOND, is_block_of_slot_3);
     let (down, up): (Vec<_>, Vec<_>) =
         list_non_proposers(&cluster, 3..=6).into_iter().partition(|node| node.0 % 3 == 0);
     cluster.run_until_slot(3);
@@ -103,11 +115,12 @@ fn direct_attempt_occupies_the_uplink_for_about_one_timeout() {
     // It sends 30 kB, or under 60 blocks, in one timeout.
     config.placements[proposer.as_usize()].uplink_bits_per_second = 4_000_000;
     let mut cluster = create_configured_cluster(config);
-    let copies = delay_every_hop(&mut cluster, 90 * MILLISECOND);
+    let copies = delay_every_hop(&mut cluster, 90 * MILLISECOND, is_block_of_slot_3);
     cluster.run_until_slot(5);
     let times = Vec::from_iter(copies.try_iter().filter(|&(_, is_direct)| is_direct).map(|(time, _)| time));
     let max_burst_size = times.chunk_by(|left, right| left == right).map(<[_]>::len).max().unwrap();
-    assert!((15..=75).contains(&max_burst_size), "{max_burst_size} messages at once");
+    // The six relays of each of the 14 groups are not paced.
+    assert!((15..=6 * 14).contains(&max_burst_size), "{max_burst_size} messages at once");
 }
 
 #[test]
