@@ -97,4 +97,15 @@ A sweep of `real-time-prover` with 100 slots spent 65% of its time in pilots, an
 Our first version of the last option trusted the deviation that 32 trials show. With proofs of 1 MB only two or three of them lie near the budget, so it
 was often zero, and three tests found chances that were 23 to 46 points too low. The error now assumes a deviation of at least a fifth of the delivery time.
 
-PILOTRESULTS
+These are CPU times on one thread of a busy machine. The new figures are from a development build, which takes about 1.15 times as long for `standard`.
+
+| Case | 0.7.0 | After |
+|---|---|---|
+| `real-time-prover`, 200 validators, 100 slots, 4 penalties and 3 seeds | 35.6, 26.3 s | 13.5, 10.1 s |
+| That sweep with a fixed budget, so without pilots | | 10.9 s |
+| One run of it with 1,000 validators and 80 slots | 1 | 0.60 |
+| 40 slots of 2 s at speedup 1; `whole`; 5% packet loss | 1 | 0.99; 1.15; 1.28 |
+
+The pilots of the sweep are now within its noise, so only cheaper slots can shorten it further. The last row gained nothing. With slots of 2 s, a group that seldom wins
+has 904 slots of pilots, because three slots separate its trials, and that one sequence also bounds the parallel time. Under packet loss, the screening and the
+sample of payloads have 106 slots for a run of 40. Shorter ones would hide real differences between groups, and rare late payloads.
