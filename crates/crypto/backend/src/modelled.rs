@@ -74,7 +74,7 @@ impl ModelledBackend {
         ModelledBackend::new_with_mode(config, false)
     }
 
-    /// Only the planner needs `is_symbolic`, with which a slot takes longer (`journal/decisions/planner.md`). See [`symbolic`].
+    /// Only the planner sets `is_symbolic`, because it changes the ids of a run (`journal/decisions/planner.md`). See [`symbolic`].
     pub fn new_with_mode(config: Arc<Config>, is_symbolic: bool) -> ModelledBackend {
         let chain_key = compute_checksum(0, &config.chain_id);
         let word_indices = 0..u64::from(config.validator_count.div_ceil(64));
