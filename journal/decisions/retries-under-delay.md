@@ -58,13 +58,17 @@ The `successors` example made 1,581 attacks at 50 and 100 ms, before the last fi
 ## What remains
 
 With `benchmark_settings.py` on a busy machine, 100 ms costs 2.2 times as much as `standard` and 300 ms 3.6 times, with 2.5 and 3.4 times the events.
-Those runs include a pilot and 8 slots without the fault. A delayed slot alone has about 2.8 and 4 times the events, and at 300 ms it took 4.8 times the CPU time.
+Those runs include a pilot and 8 slots without the fault. These single runs have no pilot and two such slots, and show that the aim of 4 times is met only in the first cell.
+
+| Validators | No delay | 100 ms | 300 ms |
+|---|---|---|---|
+| 1,000, 40 slots | 22 ms a slot | 3.1 times, with 2.7 times the events | 5.4 times, with 3.7 |
+| 10,000, 6 slots | 376 ms a slot | 4.4 times, with 4.2 | 7.0 times, with 5.2 |
 
 At 300 ms the profile is flat. Of 133 thousand messages, 55 are the queries and offers of gossip's repair, and 27 are proofs that members forward under F2,
 because the direct copy precedes the group's by more than a timeout. Both decide when data arrives, so fewer of them would change the results beyond the bound.
 
-With 10,000 validators a group has 100 members, so the first six relays remain. At 100 ms that took 3.7 times the events of `standard` at that size, and 4.5 times
-its CPU time. At 300 ms it took 5.2 and 9.7 times, before the findings above. These are single runs of 4 slots.
+With 10,000 validators a group has 100 members, so the first six relays remain for every announcement. The paced direct attempt is too slow to replace them.
 
 ## Ctrl-C
 
