@@ -157,11 +157,8 @@ fn assert_short_segments_agree(workspace: &Workspace, arguments: &str) {
 fn every_built_in_scenario_runs_in_short_segments() {
     let names = String::from_utf8(Workspace::new(1, "").execute("scenarios").stdout).unwrap();
     for name in names.lines().filter_map(|line| line.split_whitespace().next()) {
-        let options = if name == "quickstart" {
-            ""
-        } else {
-            "--slots 10 --set extra_slots=2 --set validators.count=10 --set builders.count=3"
-        };
+        let options =
+            if name == "quickstart" { "" } else { "--slots 20 --set validators.count=10 --set builders.count=3" };
         assert_short_segments_agree(&Workspace::new(1, ""), &format!("{name} {options}"));
     }
 }
