@@ -49,11 +49,12 @@ so a faulty relay cannot raise it. It belongs to one broadcast, and ends with it
 | At 10,000 validators and 100 ms, the direct attempt took a home uplink half a second, and every second slot was lost. | It sends what the uplink carries in one timeout, the silent groups first. | No slot of 4 lost |
 | With one probe for each group, 7 validators needed two more timeouts after an outage. A test of vote stalls failed. | About 30 validators are probed, which in a small network are all. | It passes. |
 | Under 100 ms and 10% message loss, 68 of 90 payloads were late instead of 53. A validator forwards no chunk before it has the block. | A block keeps its six relays. | 54 of 90, and 65 with two relays. At 100 ms that costs 16 thousand events. |
+| A mutant without probes survived, because O6 sent the block again. In a stricter test, the answers to the probes counted as progress, and delayed the repetition until the slot was lost. | They no longer count. | The slot is kept. |
 
 ## Progress
 
-Seeds 0 to 2,999 of the fuzzer passed with 0.7.0's retries, with the first form of the chosen option, and after the first three findings above. Seeds 3,000 to 3,699 passed with all four.
-The `successors` example made 1,581 attacks at 50 and 100 ms, before the last finding. No slot was lost, and 995 blocks were proven, against 994 before.
+Seeds 0 to 2,999 of the fuzzer passed with 0.7.0's retries, with the first form of the chosen option, and after the first three findings above. Seeds 3,000 to 3,699 passed with the first four.
+The `successors` example made 1,581 attacks at 50 and 100 ms, before the last two findings. No slot was lost, and 995 blocks were proven, against 994 before.
 
 ## What remains
 

@@ -68,6 +68,8 @@ pub struct Broadcast {
     new_recipients: Vec<Bitmap>,
     /// The fewest timeouts between an attempt and its acknowledgement. Faulty relays cannot raise a minimum.
     round_trip_timeout_count: Option<i64>,
+    /// The last timeout had probes. Their answers are no sign that the other members have the announcement.
+    has_probed: bool,
 }
 
 impl Broadcast {
@@ -100,6 +102,7 @@ impl Broadcast {
             previous_attested_count: 0,
             new_recipients: Vec::new(),
             round_trip_timeout_count: None,
+            has_probed: false,
         };
         broadcast.send_attempts(context, groups, attested, false);
         broadcast
@@ -152,6 +155,7 @@ impl Broadcast {
         // While answers keep arriving, the relays that acknowledged are probably only slow, and retries add load.
         let attested_count = attested.map_or(0, Bitmap::len);
         let has_progressed = std::mem::replace(&mut self.previous_attested_count, attested_count) < attested_count;
+        let has_progressed = !std::mem::take(&mut self.has_probed) && has_progressed;
         let count = self.timeout_count;
         let is_stalled = attested.is_some()
             && match (self.backoff_end, &self.announcement) {
@@ -264,7 +268,7 @@ impl Broadcast {
                 Attempt::Direct => {
                     (progress.is_finished, progress.direct_timeout_count) = (true, Some(self.timeout_count))
                 }
-                Attempt::Probe => {}
+                Attempt::Probe => self.has_probed = true,
             }
         }
         self.new_recipients.push(new_recipients);

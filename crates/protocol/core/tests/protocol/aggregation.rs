@@ -97,10 +97,13 @@ fn slow_round_trips_and_failed_relays_cost_no_slot() {
 
 #[test]
 fn probe_repeats_a_direct_attempt_that_was_lost_entirely() {
-    let mut cluster = create_cluster(196, 2);
-    let config = cluster.protocol.config.clone();
+    // Under O6 the proposer would start a second broadcast of the block.
+    let mut config = Config { observation_mode: ObservationMode::Always, ..Config::new_uniform(196, 2) };
+    // Every group has had its direct attempt by 180 ms. The probes pass at 240 ms, and the repetition follows at 300 ms.
+    config.timing.prevote_deadline = 330 * MILLISECOND;
+    let mut cluster = create_configured_cluster(config.clone());
     let (proposer, start) = (config.get_scheduled_proposer(Slot(3)), config.get_slot_start(Slot(3)));
-    let outage = start..start + 150 * MILLISECOND;
+    let outage = start..start + 200 * MILLISECOND;
     cluster.filter = Box::new(move |now, from, to, _| {
         (from != proposer || to == from || config.is_builder(to) || !outage.contains(&now)).then_some(0)
     });
