@@ -62,7 +62,7 @@ impl Coordinator<'_> {
             self.drop_mismatched_boundaries()?;
             self.extend_segments()?;
             self.tasks.add_missing_tasks(self.pool, &self.state.segments, self.required_end_slot);
-            self.publish_records();
+            self.publish_records()?;
             let next_slot = self.merging.merge.get_next_slot();
             let segment = self.state.segments.find_settled_segment(next_slot, self.required_end_slot).cloned();
             let timeout = if segment.is_some() { Duration::ZERO } else { POLL_INTERVAL };
@@ -252,9 +252,9 @@ impl Coordinator<'_> {
         self.files.read_value(&get_result_name(slots))
     }
 
-    /// The first call adds everything that an earlier process has published, so clients see no rollback.
-    fn publish_records(&mut self) {
-        let Some(api) = self.api.as_mut() else { return };
+    /// Publishes nothing below `published_saved_slot`, so clients see no rollback while `resume` repeats a task.
+    fn publish_records(&mut self) -> Result<()> {
+        let Some(api) = self.api.as_mut() else { return Ok(()) };
         let (files, published_slot) = (self.files, api.end_slot);
         let mut segments =
             self.state.segments.get_accepted_segments().iter().filter(|it| it.slots.end > published_slot);
@@ -262,12 +262,20 @@ impl Coordinator<'_> {
             api.add_segment(files.read_value::<TaskResult>(&get_result_name(slots))?.chain, slots.end)
         });
         match result {
-            Ok(()) => api.publish_records(),
+            Ok(()) if api.saved_slot < self.state.published_saved_slot => {}
+            Ok(()) => {
+                if api.saved_slot > self.state.published_saved_slot {
+                    self.state.published_saved_slot = api.saved_slot;
+                    self.state.write_file(files)?;
+                }
+                api.publish_records();
+            }
             Err(error) => {
                 (self.notify)(Notification::Warning(format!("the API stops: {error:#}")));
                 *self.api = None;
             }
         }
+        Ok(())
     }
 
     /// The slot of the notification counts the slots that have run, in any segment.

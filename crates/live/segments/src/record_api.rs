@@ -30,7 +30,7 @@ pub struct RecordApi {
     /// The blocks that wait for the last one of their commit.
     uncommitted_blocks: Vec<Arc<slotsim_types::Block>>,
     tip_slot: Slot,
-    saved_slot: Slot,
+    pub saved_slot: Slot,
     /// The end of the segments that have been added.
     pub end_slot: Slot,
 }

@@ -29,6 +29,9 @@ pub struct RunState {
     /// The desired boundaries that the planner has moved or left out.
     pub skipped_boundary_count: u64,
     pub guide_mismatch_count: u64,
+    /// The highest `saved_slot` that the API may have reported. A later process is not caught up below it.
+    #[serde(default)]
+    pub published_saved_slot: Slot,
     /// Two results of one task have differed. No later process completes the run with exit status 0.
     pub contradictions: Vec<String>,
 }
@@ -50,6 +53,7 @@ impl RunState {
             dropped_boundary_count,
             skipped_boundary_count,
             guide_mismatch_count,
+            published_saved_slot: Slot::GENESIS,
             contradictions,
         }
     }
