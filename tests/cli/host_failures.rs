@@ -141,7 +141,16 @@ fn time_in_which_the_coordinator_is_stopped_does_not_end_a_run_on_the_wall_clock
     // The hosts close an idle connection after 60 s.
     sleep(Duration::from_secs(70));
     run.send_signal(Signal::SIGCONT);
-    workspace.assert_promises_hold(&run.wait_for_output());
+    // The coordinator has sampled no retrieval meanwhile, and that is the only finding.
+    assert_output(&run.wait_for_output(), 3, "the sample retrievals have gaps");
+    let summary = workspace.open_run().read_summary().unwrap();
+    let promises = &summary.promises;
+    for promise in [&promises.agreement, &promises.validity, &promises.order] {
+        assert_eq!(promise.status, slotsim_results::PromiseStatus::Holds, "{summary}");
+    }
+    assert_eq!((promises.availability.violation_count, promises.recovery.violation_count), (0, 0), "{summary}");
+    assert!(summary.complete && promises.availability.examined["client_retrievals"] > 0, "{summary}");
+    assert_eq!(workspace.open_run().read_rows().unwrap().len(), 170);
 }
 
 #[test]

@@ -142,7 +142,7 @@ fn diff_lists_the_settings_metrics_and_slots_that_differ() {
 
 #[test]
 fn diff_and_explain_use_the_data_file_that_each_run_had() {
-    let workspace = Workspace::new(4, "workload.file = 'blocks.csv'");
+    let workspace = Workspace::new(4, "workload = { file = 'blocks.csv', order = 'sequence' }");
     for (directory, proving_ms) in [("a", 1000), ("b", 10_000)] {
         fs::write(
             workspace.get_path("blocks.csv"),

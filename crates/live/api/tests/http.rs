@@ -754,8 +754,11 @@ fn download_that_waits_for_a_slow_response_to_another_is_overloaded() {
         node.start_retrieval(payload)
     });
     time.store(10 * SECOND, Ordering::Relaxed);
+    // The run's clock does not advance for this client, which keeps the first retrieval beyond the others' timeouts.
+    let late_client = node.request_payload(&node.large_payloads[0]);
     let errors = clients.map(|client| read_json(client).1["error"].take());
     assert_eq!(errors, ["payload_timeout", "overloaded"]);
+    node.assert_download(late_client, &node.large_payloads[0]);
 }
 
 #[test]
