@@ -20,6 +20,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Types for the clocks](decisions/time-types.md)
 - [Unequal stake](decisions/stake.md)
 - [Proofs of k of n systems](decisions/proof-systems.md)
+- [Retries when a round trip exceeds `relay_timeout`](decisions/retries-under-delay.md)
 
 ### Payloads and the network
 
@@ -35,6 +36,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Shard repair](decisions/repair.md)
 - [Keeping the state recoverable under custody retention](decisions/retention.md)
 - [Snapshots on slow links, and without retention](decisions/snapshot-downloads.md)
+- [Baselines that follow their sources](decisions/baselines.md)
 
 ### Cryptography
 
@@ -56,6 +58,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Pilot runs that calibrate the bids](decisions/pilot-runs.md)
 - [Blocks that fit the deadline](decisions/fit-deadline.md)
 - [A backlog and a growing penalty need totals along the chain](decisions/chain-totals.md)
+- [Controls of the noise between seeds](decisions/noise-controls.md)
 
 ### The checker and the results
 
@@ -68,6 +71,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Labels that agree with their own figures](decisions/labels.md)
 - [Marked slots, and restarts at an earlier time](decisions/marked-slots.md)
 - [Arrivals by node](decisions/arrivals.md)
+- [Reporters reduce, and one checker judges on a ledger](decisions/split-checker.md)
 
 ### Sweeps, reports and inspection
 
@@ -80,6 +84,9 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Explaining a slot](decisions/explain.md)
 - [Checkpoints and forks](decisions/checkpoints-and-forks.md)
 - [Closed terminals and Ctrl-Z](decisions/terminal.md)
+- [Sweeps that grow](decisions/growing-sweeps.md)
+- [Sweeps and searches that lose or skip no work](decisions/interrupted-studies.md)
+- [The filters of the report's tables](decisions/table-filters.md)
 
 ### The virtual engine
 
@@ -107,6 +114,11 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [The live engine on one machine](decisions/one-machine.md)
 - [Host delay and CPU time of the live cluster](decisions/live-performance.md)
 - [Where the CPU time of a guided slot goes](decisions/cpu-time-of-a-slot.md)
+- [A segment's nodes verify signatures in batches](decisions/deferred-signatures.md)
+- [A live run in segments: the queue and the coordinator](decisions/live-segments.md)
+- [The planner and the canonical state](decisions/planner.md)
+- [Segments at full size: where the time goes](decisions/segments-at-full-size.md)
+- [A live cluster starts from a state, and trusts no file](decisions/start-from-a-state.md)
 
 ### Storage
 
@@ -116,6 +128,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Rebuilding stores outside the model](decisions/rebuilding-stores.md)
 - [The disk that no retention frees](decisions/disk-use.md)
 - [What the stores cost a slot, and the disk of the full run](decisions/cost-of-storage.md)
+- [Regenerating shards from the chain](decisions/regeneration.md)
 
 ### Several hosts and recovery
 
@@ -152,6 +165,9 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Which known issues are limits or findings](decisions/limits-and-findings.md)
 - [The duration of CI](decisions/ci-duration.md)
 - [Tests hold the clock](decisions/clock-hold.md)
+- [The time of the first build](decisions/build-time.md)
+- [Verification of the corrected figures](decisions/verification-of-right-results.md)
+- [Verification of segments and regeneration](decisions/verification-of-segments.md)
 
 ### Releases
 
