@@ -53,3 +53,73 @@ Not tested: real ssh and Slurm, workers that are cut off, power losses, workers 
    slot 48 is rejected, and the result is right.
 9. **Smaller finds.** A coordinator that never gets a usable worker ignores `--host-timeout`. `--first-port 0` is accepted. A deleted `segments.json` gives an error about
    `secrets.json`. In one of two runs, the local worker created `segments/workers` again at the old path of a moved run directory.
+
+## State of the finds
+
+Finds 3, 5, 7 and 9 were fixed in 9ba06325, which the test did not repeat. Finds 1, 4, 6 and 8 are open, and the manual lists them.
+
+Find 4 needs `--segments --segment-slots 3` and this scenario:
+
+```toml
+seed = 1011
+slots = 30
+validators.count = 16
+builders.count = 3
+payload.max_size = "80kB"
+payload.size = {uniform=["5kB","80kB"]}
+prover.cost = "8ms"
+protocol.strategy = "simple"
+prover.systems = [{name="a"},{name="b",cost_factor=1.5},{name="c"}]
+timing.payload_deadline = "50%"
+[[faults]]
+slots = "25-25"
+kind = "delay"
+amount = "400ms"
+[[faults]]
+slots = "17-18"
+kind = "crash"
+disk = "corrupt"
+offset = "186ms"
+validators = "1-10"
+builders = "0-0"
+[[faults]]
+slots = "7-8"
+kind = "partition"
+groups = [{validators="2-9",builders="0-0"}]
+one_way = false
+[[faults]]
+kind = "fork"
+validators = "0-8"
+builders = "all"
+slots = "8-11"
+[[faults]]
+kind = "partition"
+groups = [{validators="9-11",builders="0-0"}]
+slots = "8-11"
+```
+
+Find 8 needs `--segments --segment-slots 16` and this one:
+
+```toml
+seed = 1110
+slots = 56
+validators.count = 30
+builders.count = 2
+payload.max_size = "80kB"
+protocol.custody_retention_slots = 32
+network.gossip = "announced"
+protocol.proposer_selection = "skip-absent"
+workload.file = "/work/team/faults/blocks.csv"
+[[faults]]
+slots = "37-37"
+kind = "crash"
+disk = "corrupt"
+offset = "49ms"
+validators = "1-20"
+[[faults]]
+slots = "45-48"
+kind = "crash"
+disk = "stale"
+offset = "274ms"
+validators = "18-21"
+```
