@@ -56,7 +56,7 @@ Not tested: real ssh and Slurm, workers that are cut off, power losses, workers 
 
 ## State of the finds
 
-Finds 3, 5, 7 and 9 were fixed in 9ba06325, which the test did not repeat. Finds 1, 4, 6 and 8 are open, and the manual lists them.
+Finds 3, 5, 7 and 9 were fixed in 9ba06325, which the test did not repeat. Find 2 was fixed in df7631b8, and has no regression test. Finds 1, 4, 6 and 8 are open, and the manual lists them.
 
 Find 4 needs `--segments --segment-slots 3` and this scenario:
 
@@ -98,7 +98,7 @@ groups = [{validators="9-11",builders="0-0"}]
 slots = "8-11"
 ```
 
-Find 8 needs `--segments --segment-slots 16` and this one:
+Find 8 needs `--segments --segment-slots 16` and this one. Its workload is a file of the test, which is not kept.
 
 ```toml
 seed = 1110
@@ -109,7 +109,7 @@ payload.max_size = "80kB"
 protocol.custody_retention_slots = 32
 network.gossip = "announced"
 protocol.proposer_selection = "skip-absent"
-workload.file = "/work/team/faults/blocks.csv"
+workload.file = "blocks.csv"
 [[faults]]
 slots = "37-37"
 kind = "crash"

@@ -341,7 +341,8 @@ mod tests {
     fn marked_proven_slot_ends_a_run_of_noops() {
         let noop = SlotRow { outcome: RowOutcome::Noop, ..SlotRow::default() };
         let marked = SlotRow { outcome: RowOutcome::Proven, unplanned_failure: "node-exit".into(), ..noop.clone() };
-        let statistics = SlotStatistics::from_rows(&Config::new_uniform(4, 1), &[noop.clone(), marked, noop]);
+        let rows = Vec::from_iter((1..).zip([noop.clone(), marked, noop]).map(|(slot, row)| SlotRow { slot, ..row }));
+        let statistics = SlotStatistics::from_rows(&Config::new_uniform(4, 1), &rows);
         assert_eq!(statistics.noop_run_lengths, [RunLength { length: 1, count: 2 }]);
     }
 }

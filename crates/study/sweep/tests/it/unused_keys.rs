@@ -21,7 +21,7 @@ const CASES: &[(&str, &[&str], &str, &[&str])] = &[
         "protocol.committee_threshold=1,7",
         &["protocol.voting_rule=frozen-only"],
         "`committee`",
-        &["protocol.voting_rule=committee"],
+        &["protocol.voting_rule=committee", "protocol.committee_size=7"],
     ),
     (
         "protocol.observations=always,on-demand",
